@@ -9,3 +9,6 @@
 | The `defersMembers` false variants in `roster` | Format 1 is read but no longer written. | `TestFirstFormatOpensWhole` |
 | `TestLaterFormatVersionIsRefused` | Format 3 exists. | The same test with format 4 |
 | `TestEventsAreSignedAndTheirStatusIsClassified`, status 302 | A redirect is now retried, like 401 and 404. | The same test, with more statuses |
+| `TestRemovalExpiresWhenEveryClockHasPassedItsExpiry`, `TestExpiredRemovalWithoutAHeaderIsDeleted`, `TestRemovalsCommitBeforeTheirCallbacksAndExpire` | Wall clocks no longer expire anything. | The same checks after a step of the store clock, and `TestRemovalSurvivesProcessesThatAllStartWithClockFarAhead` |
+| `TestCancellationsAreKeptAndBoundedWhileTheExpiryClockIsStopped` | One clock needs one limit, not a second of four times the size. | `...WhileTheStoreClockIsStopped` |
+| Key counts in `TestCancellationsAreLimitedAndExpire`, `TestCancellationIsDeletedAfterAGatewayHasStartedWithASlowClock` and control's `roster_test.go` | The clock is one more key. | Exact counts, one higher |

@@ -7,7 +7,6 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -147,8 +146,8 @@ func TestCancellationsAreLimitedAndExpire(t *testing.T) {
 	checkJoined(t, sendFirstMessage(c, admitted))
 	checkFirstErrorCode(t, c, newCancellation(admitted), protocol.ErrorLeft)
 	c.Loop.RunFor(2*roster.Retention + 3*time.Minute)
-	if actual := c.Database.GetKeyCount(); actual != emptyKeyCount+1 {
-		t.Fatalf("the store has %d keys, expected the initial %d and the floor of the deleted room", actual, emptyKeyCount)
+	if actual := c.Database.GetKeyCount(); actual != emptyKeyCount+2 {
+		t.Fatalf("the store has %d keys, expected the initial %d, the clock and the floor of the deleted room", actual, emptyKeyCount)
 	}
 }
 
@@ -177,7 +176,6 @@ func TestCancellationsExpireAfterAGatewayHasStartedWithASlowClock(t *testing.T) 
 }
 
 func TestCancellationIsDeletedAfterAGatewayHasStartedWithASlowClock(t *testing.T) {
-	expectedfailure.Mark(t, "the expiry clock ignores the correction of a clock after the start of its process")
 	c := controltest.New(t, controltest.Options{})
 	c.Gateways[1].StepClock(-time.Hour)
 	c.Gateways[1].Restart()
@@ -186,7 +184,7 @@ func TestCancellationIsDeletedAfterAGatewayHasStartedWithASlowClock(t *testing.T
 	emptyKeyCount := c.Database.GetKeyCount()
 	checkFirstErrorCode(t, c, newCancellation(newJoin(c, "ada", "cancelled")), protocol.ErrorLeft)
 	c.Loop.RunFor(2*roster.Retention + 3*time.Minute)
-	if actual := c.Database.GetKeyCount(); actual != emptyKeyCount+1 {
-		t.Fatalf("the store has %d keys, expected the initial %d and the floor of the deleted room", actual, emptyKeyCount)
+	if actual := c.Database.GetKeyCount(); actual != emptyKeyCount+2 {
+		t.Fatalf("the store has %d keys, expected the initial %d, the clock and the floor of the deleted room", actual, emptyKeyCount)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/restoration"
 	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/cluster/storeclock"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/transport/unauthenticated"
@@ -97,6 +98,8 @@ func New(config Config) *Gateway {
 	g.silenceTimer = g.loop.NewTimer(g.reportSilentRooms)
 	g.openStore()
 	g.registry = registry.Watch(g.store, config.Logger, g.handleRegistryChange)
+	// A store without nodes stays unchanged, as a backup and a restore expect.
+	storeclock.StartAdvancing(g.loop, g.store, func() bool { return len(g.registry.ListNodes()) > 0 })
 	g.startRetiredRecordCleanup()
 	return g
 }

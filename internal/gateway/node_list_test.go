@@ -98,3 +98,22 @@ func TestNodeIsListedAsFullWhileItRefusesRooms(t *testing.T) {
 		}
 	}
 }
+
+func TestPausedNodeIsNotListedAsFirstStandby(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{})
+	c.StartRoom(room, 2)
+	standbys := c.ListStandbys(room)
+	standbys[0].SetPaused(true)
+	c.Loop.RunFor(5 * time.Second)
+	var rooms []gateway.RoomSummary
+	callAdmin(c, func(g *gateway.Gateway, done doneFunc) {
+		g.ListRooms(func(listed []gateway.RoomSummary, err *protocol.Error) {
+			rooms = listed
+			done(err)
+		})
+	})
+	if len(rooms) != 1 || rooms[0].StandbyAddress != standbys[1].Address {
+		t.Errorf("the rooms are %+v, expected the first standby %s", rooms, standbys[1].Address)
+	}
+}

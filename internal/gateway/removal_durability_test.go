@@ -10,6 +10,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
+	"github.com/curvato/steadycall/internal/cluster/storeclock"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -94,17 +95,54 @@ func TestRemovalSurvivesNodesThatStartWithClockFarAhead(t *testing.T) {
 	checkJoinIsRevoked(t, c, revoked)
 }
 
-func TestRemovalExpiresWhenEveryClockHasPassedItsExpiry(t *testing.T) {
+func TestRemovalExpiresWhenTheStoreClockHasPassedItsExpiry(t *testing.T) {
 	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	_, other := startRemoval(t, c)
 	other.Leave()
 	c.Loop.RunFor(10 * time.Second)
-	for _, process := range slices.Concat(c.Nodes, c.Gateways) {
-		process.StepClock(roster.MinRemovalLifetime + time.Hour)
-		process.Restart()
-	}
+	setStoreClock(c, roster.MinRemovalLifetime+time.Hour)
 	c.WaitUntil(roster.Retention+3*time.Minute, "the room is deleted", func() bool { return c.ReadRoster(room).Version == 0 })
+}
+
+func TestRemovalSurvivesProcessesThatAllStartWithClockFarAhead(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{})
+	revoked := startRemovalInEndedRoom(t, c)
+	for _, step := range []time.Duration{2 * roster.MinRemovalLifetime, -2 * roster.MinRemovalLifetime} {
+		for _, process := range slices.Concat(c.Nodes, c.Gateways) {
+			process.StepClock(step)
+			process.Restart()
+		}
+		c.Loop.RunFor(roster.Retention + 3*time.Minute)
+	}
+	checkJoinIsRevoked(t, c, revoked)
+}
+
+// A node that has not read the clock since the loss must not compare a new expiry with the earlier time.
+func TestRemovalAfterALossOfTheStoreClockHolds(t *testing.T) {
+	t.Parallel()
+	for delay := time.Duration(0); delay < 5*time.Second; delay += time.Second {
+		c := controltest.New(t, controltest.Options{})
+		setStoreClock(c, 10*roster.MinRemovalLifetime)
+		c.Loop.RunFor(5 * time.Second)
+		for _, node := range c.Nodes {
+			c.Loop.RunFor(1500 * time.Millisecond)
+			node.Restart()
+		}
+		c.Loop.RunFor(10*time.Second + delay)
+		c.Database.Restore(memstore.New())
+		c.Loop.RunFor(2 * time.Second)
+		revoked, other := startRemoval(t, c)
+		c.ListOwners(room)[0].Kill()
+		other.Publish(protocol.Publishing{Screen: true})
+		c.Loop.RunFor(10 * time.Second)
+		checkJoinIsRevoked(t, c, revoked)
+	}
+}
+
+func setStoreClock(c *controltest.Cluster, elapsed time.Duration) {
+	executeOperations(c, schema.NewPut(schema.ClockKey, storeclock.Time(0).Add(elapsed)))
 }
 
 func executeOperations(c *controltest.Cluster, operations ...store.Operation) store.Result {
@@ -151,7 +189,7 @@ func TestRemovalSurvivesHeaderThatOlderProgramHasWritten(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	header.RemovalExpiryMillis, header.WriteTime = 0, c.Loop.Now()
+	header.RemovalExpiry, header.WriteTime = 0, c.Loop.Now()
 	executeOperations(c, schema.NewPut(key, header))
 	c.Loop.RunFor(roster.Retention + 3*time.Minute)
 	checkJoinIsRevoked(t, c, revoked)
@@ -161,10 +199,7 @@ func TestExpiredRemovalWithoutAHeaderIsDeleted(t *testing.T) {
 	c := controltest.New(t, controltest.Options{})
 	startRemovalInEndedRoom(t, c)
 	deleteRoomAsOlderProgram(c)
-	for _, process := range slices.Concat(c.Nodes, c.Gateways) {
-		process.StepClock(roster.MinRemovalLifetime + time.Hour)
-		process.Restart()
-	}
+	setStoreClock(c, roster.MinRemovalLifetime+time.Hour)
 	c.WaitUntil(3*time.Minute, "the removal is deleted", func() bool {
 		return len(executeOperations(c, schema.NewPrefixOperation(store.Get, schema.RemovalPrefix)).Entries[0]) == 0
 	})

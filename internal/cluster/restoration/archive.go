@@ -9,6 +9,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/cluster/storeclock"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
@@ -148,15 +149,15 @@ func (a *Archive) replaceCopy(copied *roster.Copy) {
 }
 
 // RemoveExpired removes the copies of the rooms for which isHeld has been false for copyLifetime.
-// That of an ended room stays until its Removals have expired at wallTime, as in the store, but without its log.
-func (a *Archive) RemoveExpired(isHeld func(room string) bool, wallTime time.Time) {
+// That of an ended room stays until its Removals have expired at clockTime, as in the store, but without its log.
+func (a *Archive) RemoveExpired(isHeld func(room string) bool, clockTime storeclock.Time) {
 	// The order of this iteration has no effect on any output.
 	for room, archived := range a.copies {
 		switch {
 		case isHeld(room):
 			archived.usageTime = a.loop.Now()
 		case a.loop.Now().Sub(archived.usageTime) <= copyLifetime:
-		case len(archived.Members) == 0 && archived.Header.HasActiveRemovals(wallTime):
+		case len(archived.Members) == 0 && archived.Header.HasActiveRemovals(clockTime):
 			archived.Log = nil
 		default:
 			delete(a.copies, room)

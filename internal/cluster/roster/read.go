@@ -151,7 +151,7 @@ func parseHeader(entries []store.Entry) (Header, error) {
 	stored, format, err := schema.DecodeWithFormat[storedHeader](entries[0])
 	header := stored.toHeader()
 	if err == nil && format < schema.HeaderFormat {
-		header.UpgradeGrace = newUpgradeGrace(header)
+		header.UpgradeVersion = header.Version
 	}
 	header.Encoded = string(entries[0].Value)
 	return header, err

@@ -13,6 +13,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/cluster/storeclock"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/protocol"
@@ -48,12 +49,12 @@ type Header struct {
 	// LogTime is the room's own clock at this write. Each owner continues it with its monotonic clock, so it
 	// is never ahead of the time that has passed. An older program writes none, and WriteTime stands in for it.
 	LogTime eventloop.Time `json:"logTime,omitzero"`
-	// RemovalExpiryMillis is the latest ExpiryMillis of the room's Removals. The room is not deleted before it.
-	RemovalExpiryMillis int64 `json:"removalExpiry,omitzero"`
+	// RemovalExpiry is the latest Expiry of the room's Removals. The room is not deleted before it.
+	RemovalExpiry storeclock.Time `json:"removalClockExpiry,omitzero"`
 	// CreationTime tells the room from an earlier one of the same name. An older program writes none.
 	CreationTime eventloop.Time `json:"creationTime,omitzero"`
-	// UpgradeGrace is zero unless the room was last written in an earlier format, or descends from such a header.
-	UpgradeGrace UpgradeGrace `json:"upgradeGrace,omitzero"`
+	// UpgradeVersion is the Version of the room's last header in an earlier format, or 0.
+	UpgradeVersion uint64 `json:"upgradeVersion,omitzero"`
 	// UnreportedVersion is the first change whose webhooks may not have been delivered, or 0 if the
 	// owner sends none. The log keeps it and the later ones, whatever their age.
 	UnreportedVersion uint64 `json:"unreportedVersion,omitzero"`

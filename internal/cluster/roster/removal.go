@@ -9,6 +9,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/cluster/storeclock"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -16,42 +17,45 @@ import (
 // last earlier token expires. A longer one keeps more ended rooms in the store.
 const MinRemovalLifetime = 30 * 24 * time.Hour
 
-// Removal refuses the tokens of Identity that were issued up to LastIssueMillis,
-// until ExpiryMillis. Like a token's own times, these are on the wall clock.
+// Removal refuses the tokens of Identity that were issued up to LastIssueMillis, until Expiry.
 type Removal struct {
 	Identity string `json:"identity"`
 	// RequestID, if it is set, makes this a cancellation, which refuses only the join with that ID.
-	RequestID       string `json:"requestId,omitempty"`
-	LastIssueMillis int64  `json:"lastIssue"`
-	ExpiryMillis    int64  `json:"expiry"`
+	RequestID string `json:"requestId,omitempty"`
+	// LastIssueMillis is on the wall clock, like a token's own times.
+	LastIssueMillis int64           `json:"lastIssue"`
+	Expiry          storeclock.Time `json:"clockExpiry"`
 }
 
-// NewRemoval returns the Removal, at nowMillis, of an identity that has joined with token.
-func NewRemoval(identity string, token protocol.TokenPeriod, nowMillis int64) Removal {
-	expiryMillis := max(nowMillis+MinRemovalLifetime.Milliseconds(), token.ExpiryMillis)
+// StageRevocation refuses the tokens that identity has at the wall time nowMillis. It has joined with token. It removes no member.
+func (w *Writer) StageRevocation(identity string, token protocol.TokenPeriod, nowMillis int64) {
+	lifetimeMillis := max(MinRemovalLifetime.Milliseconds(), token.ExpiryMillis-nowMillis)
 	if token.IssueMillis != 0 {
 		// The application may have issued another token with the same lifetime just now.
-		expiryMillis = max(expiryMillis, nowMillis+token.ExpiryMillis-token.IssueMillis)
+		lifetimeMillis = max(lifetimeMillis, token.ExpiryMillis-token.IssueMillis)
 	}
-	// The issuer's clock may be ahead.
-	return Removal{Identity: identity, LastIssueMillis: max(nowMillis, token.IssueMillis, token.FutureIssueMillis), ExpiryMillis: expiryMillis}
+	w.stageRemoval(Removal{
+		// The issuer's clock may be ahead.
+		Identity: identity, LastIssueMillis: max(nowMillis, token.IssueMillis, token.FutureIssueMillis),
+		Expiry: w.Clock.GetUpperBound() + storeclock.Time(lifetimeMillis),
+	})
 }
 
-// StageRemoval adds removal to any earlier one with its Identity and RequestID. It removes no member.
-func (w *Writer) StageRemoval(removal Removal) {
+// stageRemoval adds removal to any earlier one with its Identity and RequestID.
+func (w *Writer) stageRemoval(removal Removal) {
 	removal = removal.mergeTimes(w.getRemoval(removal))
 	w.stagedRemovals = append(w.stagedRemovals, removal)
-	w.stagedHeader.RemovalExpiryMillis = max(w.stagedHeader.RemovalExpiryMillis, removal.ExpiryMillis)
+	w.stagedHeader.RemovalExpiry = max(w.stagedHeader.RemovalExpiry, removal.Expiry)
 	w.StageHeader()
 }
 
 // IsTokenRevoked reports whether a staged or committed Removal covers the token of record.
 func (w *Writer) IsTokenRevoked(record *Record) bool {
 	removal := w.getRemoval(Removal{Identity: record.Identity})
-	return w.getExpiryClockMillis() < removal.ExpiryMillis && record.Token.IssueMillis <= removal.LastIssueMillis
+	return w.isActive(removal) && record.Token.IssueMillis <= removal.LastIssueMillis
 }
 
-func (w *Writer) getExpiryClockMillis() int64 { return w.GetExpiryClock().ToStandard().UnixMilli() }
+func (w *Writer) isActive(removal Removal) bool { return w.Clock.GetLowerBound() < removal.Expiry }
 
 // getRemoval returns the latest staged or committed Removal with the Identity and RequestID of key, or the zero value.
 func (w *Writer) getRemoval(key Removal) Removal {
@@ -78,12 +82,8 @@ func (w *Writer) listNextRemovals() (removals []Removal) {
 }
 
 func (w *Writer) listExpiredRemovals(maxCount int) (removals []Removal) {
-	if len(w.removals) == 0 {
-		return nil
-	}
-	expiryClockMillis := w.getExpiryClockMillis()
 	for _, removal := range w.removals {
-		if len(removals) < maxCount && removal.ExpiryMillis <= expiryClockMillis {
+		if len(removals) < maxCount && !w.isActive(removal) {
 			removals = append(removals, removal)
 		}
 	}
@@ -100,16 +100,14 @@ func (w *Writer) commitRemovals(committed *batch) {
 	w.stagedRemovals, w.removalCount = w.stagedRemovals[len(committed.removals):], w.removalCount+len(committed.removals)
 }
 
-// HasActiveRemovals reports whether one of the room's Removals has not expired at wallTime.
-func (h Header) HasActiveRemovals(wallTime time.Time) bool {
-	return wallTime.UnixMilli() < h.RemovalExpiryMillis
-}
+// HasActiveRemovals reports whether one of the room's Removals has not expired at clockTime.
+func (h Header) HasActiveRemovals(clockTime storeclock.Time) bool { return clockTime < h.RemovalExpiry }
 
 func (r Removal) hasSameKey(other Removal) bool { return compareRemovals(r, other) == 0 }
 
 // mergeTimes returns the Removal that refuses what r or other does. Both have the same key, or other is zero.
 func (r Removal) mergeTimes(other Removal) Removal {
-	r.LastIssueMillis, r.ExpiryMillis = max(r.LastIssueMillis, other.LastIssueMillis), max(r.ExpiryMillis, other.ExpiryMillis)
+	r.LastIssueMillis, r.Expiry = max(r.LastIssueMillis, other.LastIssueMillis), max(r.Expiry, other.Expiry)
 	return r
 }
 
@@ -131,8 +129,15 @@ func (r Removal) newPut(room string) store.Operation {
 
 // parseRemovals returns the Removals of entries in identity order.
 func parseRemovals(entries []store.Entry) ([]Removal, error) {
-	removals, err := schema.DecodeAll[Removal](entries)
-	return slices.SortedFunc(slices.Values(removals), compareRemovals), err
+	removals := make([]Removal, len(entries))
+	for index, entry := range entries {
+		var err error
+		if removals[index], err = parseRemoval(entry); err != nil {
+			return nil, err
+		}
+	}
+	slices.SortFunc(removals, compareRemovals)
+	return removals, nil
 }
 
 func compareRemovals(a, b Removal) int {

@@ -46,7 +46,7 @@ func runUnlessBeingRestored(loop *eventloop.Loop, source store.Store, stored Hea
 func (h Header) IsLostFrom(stored Header) bool {
 	if !stored.IsStored() {
 		// A deletion in the ordinary way raises the floor. A room with only a cancellation has used no version.
-		return stored.GetDeletedVersion(h.Version) < h.Version || h.RemovalExpiryMillis != 0 && stored.Floors.Deleted.CreationTime < h.CreationTime
+		return stored.GetDeletedVersion(h.Version) < h.Version || h.RemovalExpiry != 0 && stored.Floors.Deleted.CreationTime < h.CreationTime
 	}
 	return stored.Precedes(h)
 }

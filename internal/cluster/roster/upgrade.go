@@ -3,31 +3,39 @@ package roster
 import (
 	"time"
 
-	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/cluster/schema"
+	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/cluster/storeclock"
 	"github.com/curvato/steadycall/protocol"
 )
+
+// This file interprets the data of releases without a store clock. That clock starts at 0 after their last write.
 
 // UpgradeGracePeriod is how long the members of a room in an earlier format cannot time out. That upgrade
 // stops every node and gateway, and a client may not reach a new gateway until all have been replaced.
 const UpgradeGracePeriod = 10 * time.Minute
 
-// UpgradeGrace suspends the timeouts of the members that joined before an upgrade.
-type UpgradeGrace struct {
-	// Version is that of the roster in the earlier format.
-	Version uint64 `json:"version"`
-	// EndTime is on the clock of Header.LogTime, which does not advance before the first claim.
-	EndTime eventloop.Time `json:"endTime"`
-}
-
-func newUpgradeGrace(header Header) UpgradeGrace {
-	if header.MemberCount == 0 {
-		return UpgradeGrace{}
-	}
-	return UpgradeGrace{Version: header.Version, EndTime: header.getLogTime().Add(UpgradeGracePeriod)}
-}
+// maxIssuerSkew is the most by which a gateway accepts a token's issue time ahead of its own clock.
+const maxIssuerSkew = time.Minute
 
 // IsInUpgradeGrace reports whether the timeout of the member with id is suspended.
 func (w *Writer) IsInUpgradeGrace(id protocol.MemberID) bool {
-	grace := w.header.UpgradeGrace
-	return uint64(id) <= grace.Version && w.loop.Now().Add(w.logClockOffset) < grace.EndTime
+	return uint64(id) <= w.header.UpgradeVersion && w.Clock.GetLowerBound() < storeclock.Time(0).Add(UpgradeGracePeriod)
+}
+
+// parseRemoval gives a Removal that expires by the wall clock its whole lifetime again, since no clock proves how much has passed.
+func parseRemoval(entry store.Entry) (Removal, error) {
+	stored, err := schema.Decode[struct {
+		Removal
+		WallExpiryMillis *int64 `json:"expiry"`
+	}](entry)
+	switch {
+	case stored.WallExpiryMillis == nil:
+	case stored.RequestID != "":
+		stored.Expiry = storeclock.Time(0).Add(Retention)
+	default:
+		lifetime := storeclock.Time(*stored.WallExpiryMillis - stored.LastIssueMillis).Add(maxIssuerSkew)
+		stored.Expiry = max(lifetime, storeclock.Time(0).Add(MinRemovalLifetime))
+	}
+	return stored.Removal, err
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/cluster/storeclock"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -33,8 +34,8 @@ type Writer struct {
 	HandleFenced func(owner Grant)
 	// HandleLoss reports that the store has lost committed changes. The write is repeated until they are restored.
 	HandleLoss func()
-	// GetExpiryClock returns the wall time by which Removals expire. The default is the host's.
-	GetExpiryClock func() eventloop.Time
+	// Clock dates and expires the Removals. By the default, which has not started, none expires.
+	Clock *storeclock.Reader
 	// LoadedBatchSize is the number of changes in the last transaction that extended the log before the claim.
 	LoadedBatchSize int
 	// FirstMessagePage is what the claim has read of the data log. Messages may be nil.
@@ -68,13 +69,13 @@ type waiter struct {
 
 func newWriter(loop *eventloop.Loop, target store.Store, stored Copy) *Writer {
 	writer := &Writer{
-		Staged: newState(stored), Committed: newState(stored), GetExpiryClock: loop.GetWallTime,
+		Staged: newState(stored), Committed: newState(stored), Clock: storeclock.NewReader(loop, target),
 		loop: loop, store: target, header: stored.Header, stagedHeader: stored.Header,
 		logClockOffset: stored.Header.LogTime.Sub(loop.Now()), removals: stored.Removals, attempts: newAttemptKeys(stored),
 	}
-	// An older program drops this field from a header that it writes.
+	// A header of an earlier format lacks this field.
 	for _, removal := range stored.Removals {
-		writer.stagedHeader.RemovalExpiryMillis = max(writer.stagedHeader.RemovalExpiryMillis, removal.ExpiryMillis)
+		writer.stagedHeader.RemovalExpiry = max(writer.stagedHeader.RemovalExpiry, removal.Expiry)
 	}
 	writer.timer = loop.NewTimer(writer.executeBatch)
 	return writer

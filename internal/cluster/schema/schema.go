@@ -35,6 +35,9 @@ const (
 	RemovalPrefix = "/steadycall/removals/"
 )
 
+// ClockKey holds the time of the store clock. It is absent until a gateway first advances it.
+const ClockKey = "/steadycall/clock"
+
 // ProbeKey is never written. It lies among the keys that an external cluster must let its client read.
 const ProbeKey = "/steadycall/probe"
 

@@ -121,7 +121,7 @@ func (r *room) removeIdentity(request *wire.AdminRequest, reply func(wire.AdminR
 	staged, wasPresent := r.writer.Staged, r.wasTargetPresent(request)
 	// A member may have left between a failed attempt and this one, and that leave revoked no token.
 	if record, leave := r.findTarget(request); wasPresent || leave != nil && leave.Reason != protocol.LeaveRemoved {
-		r.writer.StageRemoval(roster.NewRemoval(record.Identity, record.Token, request.WallTime.ToStandard().UnixMilli()))
+		r.writer.StageRevocation(record.Identity, record.Token, request.WallTime.ToStandard().UnixMilli())
 		if present := staged.GetMember(staged.FindIdentity(record.Identity)); present != nil && r.writer.IsTokenRevoked(present) {
 			r.writer.StageLeave(present.ID, protocol.LeaveRemoved)
 		}

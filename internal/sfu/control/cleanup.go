@@ -8,6 +8,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/schema"
+	"github.com/curvato/steadycall/internal/cluster/storeclock"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
@@ -42,7 +43,7 @@ func (n *Node) startCleanup() {
 			bucketCount := getBucket(last) + 1 - getBucket(first)
 			start, end := getBucket(first)+bucketCount*step/cleanupStepCount, getBucket(first)+bucketCount*(step+1)/cleanupStepCount
 			// In a large cluster the range of most steps is empty, and the read only samples the store's health.
-			roster.ListRooms(loader, start, end, func(headers []roster.Header, removalExpiries map[string]int64, err error) {
+			roster.ListRooms(loader, start, end, func(headers []roster.Header, removalExpiries map[string]storeclock.Time, err error) {
 				if err != nil {
 					n.logger.Warn("room scan failed", "error", err)
 				}
@@ -63,13 +64,13 @@ func (n *Node) startCleanup() {
 func getBucket(position uint64) int { return int(position / (1 << 64 / schema.BucketCount)) }
 
 // cleanRooms claims no room if mayBeStale.
-func (n *Node) cleanRooms(headers []roster.Header, removalExpiries map[string]int64, releases *releaseTracker, mayBeStale bool) {
+func (n *Node) cleanRooms(headers []roster.Header, removalExpiries map[string]storeclock.Time, releases *releaseTracker, mayBeStale bool) {
 	var expired, unarchived, exposed []roster.Header
 	// unrecorded keeps the rooms whose header does not account for their Removals.
 	unrecorded := maps.Clone(removalExpiries)
-	expiryClock := n.getExpiryClock().ToStandard()
+	expiryClock := n.clock.GetLowerBound()
 	for _, header := range headers {
-		isRecorded := removalExpiries[header.Room] <= header.RemovalExpiryMillis
+		isRecorded := removalExpiries[header.Room] <= header.RemovalExpiry
 		if isRecorded || header.Owner.Address != "" {
 			delete(unrecorded, header.Room)
 			if n.needsScannedCopy(header, expiryClock) {

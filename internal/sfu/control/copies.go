@@ -7,6 +7,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/restoration"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/schema"
+	"github.com/curvato/steadycall/internal/cluster/storeclock"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 )
 
@@ -129,7 +130,7 @@ func (n *Node) replenishCopies() {
 }
 
 // needsScannedCopy reports whether the room of header has revocations, no role on a node that is known to run, and no current copy on this one.
-func (n *Node) needsScannedCopy(header roster.Header, expiryClock time.Time) bool {
+func (n *Node) needsScannedCopy(header roster.Header, expiryClock storeclock.Time) bool {
 	return header.HasActiveRemovals(expiryClock) && !slices.ContainsFunc(header.ListHolders(), n.isRunning) && n.archive.LacksState(header)
 }
 
@@ -150,7 +151,7 @@ func (n *Node) loadShare(startBucket int) {
 	end := min(shareEnd, start+(shareEnd-getBucket(first))/cleanupStepCount+1)
 	// The scan logs an error, and headers has every valid entry of a successful read.
 	roster.ListHeaders(n.store, start, end, func(headers []roster.Header, _ error) {
-		expiryClock := n.getExpiryClock().ToStandard()
+		expiryClock := n.clock.GetLowerBound()
 		n.loadEndedRooms(slices.DeleteFunc(headers, func(header roster.Header) bool {
 			return !n.needsScannedCopy(header, expiryClock)
 		}), func() {

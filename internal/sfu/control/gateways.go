@@ -47,8 +47,6 @@ type gatewayLink struct {
 	data             gatewayData
 	// The times are on the monitor's running clock.
 	receiveTime, announcementTime eventloop.Time
-	// heartbeatTime is the SendTime of the latest heartbeat, on the gateway's clock.
-	heartbeatTime eventloop.Time
 }
 
 // attachment is one client connection. Its member is nil until the Attach is accepted.
@@ -94,7 +92,7 @@ func (n *Node) handleHeartbeat(address string, heartbeat *wire.Heartbeat) {
 	if heartbeat.LinkID != 0 {
 		link := n.getGatewayLink(address, heartbeat.LinkID)
 		n.data.getBudget().SetShare(heartbeat.DataShare)
-		if link.heartbeatTime, link.isSaturated = heartbeat.SendTime, heartbeat.IsSaturated; link.isBroken {
+		if link.isSaturated = heartbeat.IsSaturated; link.isBroken {
 			reply.BrokenLinkID = heartbeat.LinkID
 		}
 	}
@@ -109,21 +107,6 @@ func (n *Node) handleHeartbeat(address string, heartbeat *wire.Heartbeat) {
 		}
 		n.send(address, &wire.Envelope{HeartbeatReply: reply})
 	})
-}
-
-// getExpiryClock returns the earliest clock of this node and its gateways, or 0 if it has no gateway.
-// An expired revocation is deleted, which the correction of one wrong clock could not undo.
-func (n *Node) getExpiryClock() eventloop.Time {
-	earliest, hasGateway := min(n.loop.Now(), n.loop.GetWallTime()), false
-	for _, link := range n.gateways.ListValues() {
-		if !link.isBroken {
-			earliest, hasGateway = min(earliest, link.heartbeatTime), true
-		}
-	}
-	if !hasGateway {
-		return 0
-	}
-	return earliest
 }
 
 // getSlotDelay returns the time until the turn of the gateway at address, or 0 if it has none.

@@ -12,6 +12,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/cluster/storeclock"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/profile"
@@ -66,6 +67,7 @@ type Node struct {
 	store       *observedStore
 	storePath   *storePath
 	monitor     *liveness.Monitor
+	clock       *storeclock.Reader
 	registry    *registry.View
 	retirements *registry.Retirements
 	workers     *workerPool
@@ -144,6 +146,8 @@ func New(config Config) *Node {
 	}
 	n.monitor = liveness.New(n.loop, config.Network, n.handleTick)
 	n.openStore()
+	n.clock = storeclock.NewReader(n.loop, n.store.Guard)
+	n.clock.Start()
 	n.data = newNodeData(n)
 	n.inboundSilence = silenceDetector{node: n}
 	n.outboundSilence = silenceDetector{node: n}

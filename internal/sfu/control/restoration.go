@@ -64,7 +64,7 @@ func (n *Node) openStore() {
 	n.store = &observedStore{Guard: guard, monitor: n.monitor, awaitedLists: map[string]awaitedList{}}
 	n.archive = restoration.NewArchive(n.loop, n.logger, guard.GetUnguarded())
 	n.loop.RunEvery(archiveSweepInterval, func() {
-		n.archive.RemoveExpired(func(name string) bool { return n.getKnownOwner(name).Address != "" }, n.getExpiryClock().ToStandard())
+		n.archive.RemoveExpired(func(name string) bool { return n.getKnownOwner(name).Address != "" }, n.clock.GetLowerBound())
 	})
 	n.loop.RunEvery(copyCheckInterval, n.replenishCopies)
 	n.loop.RunEvery(unwrittenCopyInterval, n.passOnUnwrittenCopies)
@@ -82,6 +82,7 @@ func (n *Node) listKnownNodes() (addresses []string) {
 }
 
 func (n *Node) restoreRooms() {
+	n.clock.HandleLoss()
 	for _, r := range n.rooms.ListValues() {
 		if r.archiveRoster(); r.writer != nil {
 			// The write fails if the store has a later state of the room, or a later room of its name.

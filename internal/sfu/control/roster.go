@@ -8,7 +8,7 @@ import (
 
 // installWriter reconciles the room with its committed roster, and runs what waited for that.
 func (r *room) installWriter(previous roster.Header, writer *roster.Writer) {
-	writer.GetExpiryClock = r.node.getExpiryClock
+	writer.Clock = r.node.clock
 	replicatedVersion := r.rosterVersion
 	r.writer, r.rosterVersion, r.loadedVersion = writer, writer.Committed.GetVersion(), writer.Committed.GetVersion()
 	writer.HandleCommit, writer.HandleFenced, writer.HandleLoss = r.handleCommit, r.yieldOwnership, r.reportLoss

@@ -225,8 +225,8 @@ func TestStoreReturnsToItsInitialSize(t *testing.T) {
 	c.Loop.RunFor(4 * time.Minute)
 	c.RetireNodes(c.Nodes[0])
 	c.Loop.RunFor(roster.Retention + 5*time.Minute)
-	if count := c.Database.GetKeyCount(); count != 6+5 {
-		t.Fatalf("store has %d keys, expected only the node key and the ring key of 2 live nodes and a retired one, and the floors of 5 buckets", count)
+	if count := c.Database.GetKeyCount(); count != 6+5+1 {
+		t.Fatalf("store has %d keys, expected only the node key and the ring key of 2 live nodes and a retired one, the clock, and the floors of 5 buckets", count)
 	}
 }
 

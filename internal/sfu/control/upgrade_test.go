@@ -25,6 +25,7 @@ func TestMemberTimeoutsWaitAfterAnUpgrade(t *testing.T) {
 	header := c.Database.Apply(roster.NewReadTransaction(room)).Entries[0][0].Value
 	earlierHeader := bytes.Replace(header, []byte(`{"format":3,`), []byte(`{"format":2,`), 1)
 	c.Database.Apply(store.Transaction{Then: []store.Operation{{Kind: store.Put, Key: schema.GetHeaderKey(room), Value: earlierHeader}}})
+	c.Database.Apply(store.Transaction{Then: []store.Operation{{Kind: store.Delete, Key: schema.ClockKey}}})
 	for _, p := range processes {
 		p.Restart()
 	}
@@ -44,7 +45,9 @@ func TestMemberTimeoutsWaitAfterAnUpgrade(t *testing.T) {
 	c.Loop.RunFor(time.Minute)
 	checkMemberCount(2)
 
+	// A takeover neither ends nor restarts the wait.
 	c.Loop.RunFor(4 * time.Minute)
+	c.ListOwners(room)[0].Kill()
 	c.Loop.RunFor(roster.UpgradeGracePeriod - 5*time.Minute - 10*time.Second)
 	checkMemberCount(2)
 	c.Loop.RunFor(time.Minute)

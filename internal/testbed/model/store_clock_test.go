@@ -6,7 +6,7 @@ import "testing"
 // may lag without a limit. It must never expire the revocation before its lifetime has passed in true time.
 //
 // A gateway adds the time since its read, which can precede the revocation. So each step is bounded, and the
-// expiry includes one step more than the lifetime.
+// expiry includes one step more than the lifetime. The owner adds the time since its own read.
 
 const (
 	maxGatewayCount    = 3
@@ -23,7 +23,7 @@ type clockGateway struct {
 type clockState struct {
 	now      int8
 	gateways [maxGatewayCount]clockGateway
-	// ownerView is the counter at the last read by the room's owner.
+	// ownerView is the counter at the last read by the room's owner, plus the time since then.
 	ownerView int8
 	// These are in the store. expiry is 0 until the revocation commits at revokedAt.
 	counter, expiry, revokedAt int8
@@ -51,6 +51,9 @@ func (m clockModel) listSuccessors(state clockState, emit func(step, clockState)
 	next, apply := newStepper(state, emit)
 	apply(state.now < m.duration, step{"time passes", 0, 0}, func() {
 		next.now++
+		if state.expiry == 0 && m.mutant != "expiry starts from an earlier read" {
+			next.ownerView++
+		}
 		for index, gateway := range state.gateways {
 			if gateway.hasRead && (gateway.elapsed < maxClockStep || m.mutant == "step has no bound") {
 				next.gateways[index].elapsed++
@@ -72,8 +75,7 @@ func (m clockModel) listSuccessors(state clockState, emit func(step, clockState)
 		})
 	}
 	apply(state.expiry == 0, step{"the owner reads the counter", 0, 0}, func() { next.ownerView = state.counter })
-	isViewCurrent := state.ownerView == state.counter || m.mutant == "expiry starts from an earlier read"
-	apply(state.expiry == 0 && isViewCurrent, step{"the revocation commits", 0, 0}, func() {
+	apply(state.expiry == 0, step{"the revocation commits", 0, 0}, func() {
 		next.revokedAt, next.expiry = state.now, state.ownerView+revocationLifetime
 		if m.mutant != "expiry has no margin" {
 			next.expiry += maxClockStep

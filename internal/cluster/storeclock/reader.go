@@ -1,0 +1,66 @@
+package storeclock
+
+import (
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
+)
+
+const (
+	// readInterval is how far a Reader's lower bound lags.
+	readInterval = 5 * time.Second
+	// firstReadInterval spaces the attempts until one has succeeded.
+	firstReadInterval = 50 * time.Millisecond
+)
+
+// Reader bounds the clock's present time by periodic reads.
+type Reader struct {
+	loop  *eventloop.Loop
+	store store.Store
+	// storedTime is the value that the store had at some instant after requestTime. Before the first read, the clock is
+	// known only to be below the time since the Unix epoch, which the zero values express.
+	storedTime  Time
+	requestTime eventloop.Time
+	lowerBound  Time
+	lossCount   int
+}
+
+// NewReader returns a Reader that has not started.
+func NewReader(loop *eventloop.Loop, source store.Store) *Reader {
+	return &Reader{loop: loop, store: source}
+}
+
+// Start begins the reads.
+func (r *Reader) Start() { r.readClock() }
+
+func (r *Reader) readClock() {
+	requestTime, lossCount := r.loop.Now(), r.lossCount
+	r.store.Execute(store.Transaction{Then: []store.Operation{getClock}}, func(result store.Result, err error) {
+		var storedTime Time
+		if err == nil {
+			storedTime, err = parseTime(result.Entries[0])
+		}
+		if err == nil && lossCount == r.lossCount {
+			r.storedTime, r.requestTime, r.lowerBound = storedTime, requestTime, storedTime
+		}
+		interval := readInterval
+		if r.requestTime == 0 {
+			interval = firstReadInterval
+		}
+		r.loop.RunAfter(interval, r.readClock)
+	})
+}
+
+// HandleLoss takes a loss of the store's data, which sets the clock back.
+func (r *Reader) HandleLoss() { r.lowerBound, r.lossCount = 0, r.lossCount+1 }
+
+// GetLowerBound returns a time that the clock has reached. A record has expired if its expiry is not above it.
+func (r *Reader) GetLowerBound() Time { return r.lowerBound }
+
+// GetUpperBound returns the time from which a new record's lifetime counts.
+// In any duration from now, the clock cannot pass this time plus that duration.
+func (r *Reader) GetUpperBound() Time {
+	// Add rounds down.
+	return r.storedTime.Add(r.loop.Now().Sub(r.requestTime) + MaxStep + time.Millisecond)
+}
