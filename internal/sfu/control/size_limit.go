@@ -18,7 +18,7 @@ const (
 	largePacketTimeout = 600 * time.Millisecond
 	// A suspicion may be a fault after sizeFaultDelay. The rooms move sizeMoveDelay later, by when peers have reported the same.
 	// Both count toward the video deadline.
-	sizeFaultDelay, sizeMoveDelay = 700 * time.Millisecond, 200 * time.Millisecond
+	sizeFaultDelay, sizeMoveDelay = 400 * time.Millisecond, 200 * time.Millisecond
 	// Each client whose video passes requires affectedPerWorkingClient affected ones, up to maxRequiredAffectedCount.
 	// A static picture needs no large packet, so on a large node some video always passes.
 	affectedPerWorkingClient, maxRequiredAffectedCount = 3, 8
