@@ -49,6 +49,8 @@ type Options struct {
 	WorkerCount         int
 	// NodeCores, if not empty, lists cores or ranges, such as "4-7", to which the SFUs are confined in turn. It needs Linux's taskset.
 	NodeCores []string
+	// StoreCores is the same for the store's members.
+	StoreCores []string
 	// NodeCPULimit is the number of cores that each SFU may use on average, or 0 for no limit. It needs Linux.
 	NodeCPULimit float64
 	// MediaIP is the address on which the SFUs receive media; the zero value means 127.0.0.1.

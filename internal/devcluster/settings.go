@@ -73,6 +73,7 @@ func (c *Cluster) configureStore(process *Process) {
 	process.settings["store.listen"] = process.clusterListenAddress
 	process.settings["store.advertise"] = process.Address
 	process.settings["store.data_directory"] = process.DataDirectory
+	process.confineToCores(c.options.StoreCores, len(c.StoreEndpoints))
 	c.StoreEndpoints = append(c.StoreEndpoints, process.Address)
 }
 
@@ -99,10 +100,15 @@ func (c *Cluster) configureSFU(process *Process, ports *portBlock, mediaAddress 
 		process.settings["sfu.tls_listen"] = ports.getAddress(tlsPortOffset)
 		process.settings["sfu.tls_advertise"] = fmt.Sprintf("localhost:%d", ports.first+tlsPortOffset)
 	}
-	if len(c.options.NodeCores) > 0 {
-		process.launcher = []string{"taskset", "--cpu-list", c.options.NodeCores[index%len(c.options.NodeCores)]}
-	}
+	process.confineToCores(c.options.NodeCores, index)
 	if len(c.options.MediaAdvertise) > 0 {
 		process.settings["sfu.media_advertise"] = c.options.MediaAdvertise[index]
+	}
+}
+
+// confineToCores gives the process with index its turn of coreLists, if there are any.
+func (p *Process) confineToCores(coreLists []string, index int) {
+	if len(coreLists) > 0 {
+		p.launcher = []string{"taskset", "--cpu-list", coreLists[index%len(coreLists)]}
 	}
 }

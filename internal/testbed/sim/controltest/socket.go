@@ -23,6 +23,8 @@ type Socket struct {
 	IsClosed bool
 	// BytesPerSecond, if it is positive, is the rate at which the client receives.
 	BytesPerSecond int
+	// IsDiscarding drops the gateway's messages without decoding them, which makes a large room affordable.
+	IsDiscarding bool
 
 	cluster    *Cluster
 	instance   *instance
@@ -79,6 +81,9 @@ type gatewaySocket struct{ client *Socket }
 
 func (g gatewaySocket) Send(text []byte) {
 	s := g.client
+	if s.IsDiscarding {
+		return
+	}
 	s.cluster.Loop.RunAfter(s.queueBytes(len(text))+clientLatency, func() {
 		if s.IsClosed {
 			return
