@@ -97,11 +97,6 @@ func listFailures(ctx context.Context, text string) (failures []Failure, err err
 	return failures, nil
 }
 
-// Run is the default search.
-func Run(ctx context.Context, firstSeed, count uint64, handleFinding func(*Finding) error) error {
-	return Options{}.Run(ctx, firstSeed, count, handleFinding)
-}
-
 // Run checks the schedules of count seeds on every core. It calls handleFinding for one finding at a time.
 // A schedule has a finding for each kind of its failures.
 func (o Options) Run(ctx context.Context, firstSeed, count uint64, handleFinding func(*Finding) error) error {

@@ -8,8 +8,15 @@ import (
 )
 
 func TestRandomSchedulesFindNoNewFailure(t *testing.T) {
-	const scheduleCount = 40
-	err := Run(t.Context(), 1, scheduleCount, func(finding *Finding) error {
+	checkSchedules(t, Options{}, 40)
+}
+
+func TestRandomRequestsFindNoNewFailure(t *testing.T) {
+	checkSchedules(t, Options{HasRequests: true}, 20)
+}
+
+func checkSchedules(t *testing.T, options Options, scheduleCount uint64) {
+	err := options.Run(t.Context(), 1, scheduleCount, func(finding *Finding) error {
 		t.Errorf("this scenario fails:\n%s", finding.FormatYAML())
 		return nil
 	})
