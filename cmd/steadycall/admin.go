@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -79,13 +80,16 @@ func newOperationCommand[Reply any](usage, summary string, writeReply func(io.Wr
 			return err
 		}
 		var reply Reply
-		if err := (admin.Client{URL: options.url, Token: token}).Call(command.Context(), &reply, command.Name(), arguments...); err != nil {
+		err = admin.Client{URL: options.url, Token: token}.Call(command.Context(), &reply, command.Name(), arguments...)
+		// A script takes the exit status 0 for an enforced request.
+		switch _, isPending := errors.AsType[*admin.PendingError](err); {
+		case options.isJSON && (err == nil || isPending):
+			return errors.Join(json.NewEncoder(command.OutOrStdout()).Encode(reply), err)
+		case err != nil:
 			return err
+		default:
+			return writeReply(command.OutOrStdout(), reply)
 		}
-		if options.isJSON {
-			return json.NewEncoder(command.OutOrStdout()).Encode(reply)
-		}
-		return writeReply(command.OutOrStdout(), reply)
 	}
 	return command
 }

@@ -17,6 +17,9 @@ import (
 // requestTimeout exceeds the time after which a gateway gives up on a node.
 const requestTimeout = 15 * time.Second
 
+// maxNamedIdentities bounds the message of a PendingError.
+const maxNamedIdentities = 10
+
 // Client calls the server API of one gateway.
 type Client struct {
 	// URL is the gateway's base URL, and Token an admin token.
@@ -28,8 +31,12 @@ type Client struct {
 type PendingError wire.Enforcement
 
 func (e *PendingError) Error() string {
-	return fmt.Sprintf("the change is stored, but not proven to be enforced for the identities %q: a lost node may still "+
-		"serve them; repeat the request, or retire that node if it has stopped for good", e.Pending)
+	identities := fmt.Sprintf("%q", e.Pending[:min(len(e.Pending), maxNamedIdentities)])
+	if len(e.Pending) > maxNamedIdentities {
+		identities += fmt.Sprintf(" and %d more", len(e.Pending)-maxNamedIdentities)
+	}
+	return "the change is stored, but not proven to be enforced for " + identities + ", whom a lost node may still " +
+		"serve; repeat the request, or retire that node if it has stopped for good"
 }
 
 // Call runs the named operation with the values of its parameters, in order, and

@@ -53,6 +53,11 @@ func openConnection(t *testing.T) (*tcp.Conn, func()) {
 
 // servePost runs the handler for a POST on connection, and the cluster until the handler returns. It returns the handler's log.
 func servePost(requestContext context.Context, t *testing.T, c *controltest.Cluster, connection *tcp.Conn, target string) string {
+	return recordPost(requestContext, t, c, connection, target, httptest.NewRecorder())
+}
+
+// recordPost is servePost with a recorder for the reply.
+func recordPost(requestContext context.Context, t *testing.T, c *controltest.Cluster, connection *tcp.Conn, target string, recorder http.ResponseWriter) string {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -70,7 +75,7 @@ func servePost(requestContext context.Context, t *testing.T, c *controltest.Clus
 	var log strings.Builder
 	request := httptest.NewRequestWithContext(tcp.AttachConn(requestContext, connection), http.MethodPost, APIPath+target, nil)
 	request.Header.Set("Authorization", "Bearer "+c.Keyring.SignAdminToken("application", time.Now().Add(time.Hour)))
-	NewHandler(ctx, c.Gateways[0].Gateway, runner, c.Keyring, slog.New(slog.NewTextHandler(&log, nil))).ServeHTTP(httptest.NewRecorder(), request)
+	NewHandler(ctx, c.Gateways[0].Gateway, runner, c.Keyring, slog.New(slog.NewTextHandler(&log, nil))).ServeHTTP(recorder, request)
 	return log.String()
 }
 
@@ -136,5 +141,28 @@ func TestPostAbandonedDuringItsRosterReadDoesNotAffectALaterMeeting(t *testing.T
 				t.Fatalf("the roster version is %d and the error %v, expected %d and %v", version, actualErr, expectedVersion, clientErr)
 			}
 		})
+	}
+}
+
+func TestRestrictionAnswers200OnlyWhenItIsEnforced(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{})
+	c.StartRoom("standup", 4)[0].OmitsApplied = true
+	c.ListStandbys("standup")[0].Kill()
+	for _, test := range []struct {
+		target                    string
+		expectedStatus            int
+		expectedBody, expectedLog string
+	}{
+		{"mute?room=standup&identity=user-1&sources=camera", 202, `{"enforced":false,"pending":["user-1"]}`, "succeeded=false enforced=false"},
+		{"remove?room=standup&identity=user-2", 200, `{"enforced":true}`, "succeeded=true"},
+	} {
+		connection, _ := openConnection(t)
+		recorder := httptest.NewRecorder()
+		log := recordPost(t.Context(), t, c, connection, test.target, recorder)
+		body := strings.TrimSpace(recorder.Body.String())
+		if recorder.Code != test.expectedStatus || body != test.expectedBody || !strings.Contains(log, test.expectedLog) {
+			t.Fatalf("the reply is %d %s with the log %q, expected %+v", recorder.Code, body, log, test)
+		}
 	}
 }

@@ -15,7 +15,8 @@ const INVALID_TOKEN_MESSAGE = 'This is not a valid admin token for this cluster.
  * @typedef {{participantCount: number, inheritedCount: number, capacity: number, draining: boolean, stalling: boolean, mediaSilent: boolean, mediaFault: boolean, storeUnreachable: boolean}} Load
  * @typedef {{mediaCount: number, protectedCount: number}} Coverage
  * @typedef {{name: string, address: string, zone: string, up: boolean, full: boolean, registered: boolean, load: Load, coverage: Coverage | null}} ForwardingNode
- * @typedef {{name: string, memberCount: number, ownerAddress: string, standbyAddress: string}} Room
+ * @typedef {{name: string, memberCount: number, ownerAddress: string, standbyAddress: string,
+ *   droppedAddresses?: string[]}} Room
  * @typedef {{id: number, identity: string, name?: string, publishing: Record<string, boolean>}} Member
  * @typedef {{time: string, room: string, from: string, to: string, planned: boolean}} Takeover
  * @typedef {{memberId: number, source: string, paused?: string, requestedHeight: number, forwardedHeight: number}} Tile
@@ -227,7 +228,7 @@ function renderRooms() {
       : '';
   renderTable(
     '#rooms',
-    ['Room', 'Members', 'Owner', 'First standby'],
+    ['Room', 'Members', 'Owner', 'First standby', 'Lost holders'],
     rooms
       ?.slice(0, MAX_LISTED_ROOMS)
       .map((room) => [
@@ -235,6 +236,7 @@ function renderRooms() {
         room.memberCount,
         describeNode(room.ownerAddress),
         describeNode(room.standbyAddress),
+        (room.droppedAddresses ?? []).join(', '),
       ]),
   );
 }
