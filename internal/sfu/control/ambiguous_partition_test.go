@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -34,14 +33,76 @@ func (p ambiguousPartition) startPartition(t *testing.T) (c *cluster, clients []
 	return c, clients, standby
 }
 
-func TestMinorityTakesNoRoomInAmbiguousPartition(t *testing.T) {
+// checkStoreSideContinues follows a takeover by standby, which has no store. Joins and messages must not wait for the call's return.
+func checkStoreSideContinues(t *testing.T, c *cluster, clients []*client, standby *process) {
+	t.Helper()
+	checkTakeoverCount(t, c, 1)
+	newcomer := c.NewClient(room)
+	newcomer.OnlyGateway = c.Gateways[1]
+	checkAllAttached(t, c, 300*time.Millisecond, []*client{newcomer.Start()})
+	expected := sendNumberedData(c, newcomer, "", 1, 100*time.Millisecond)
+	checkDataTexts(t, expected, newcomer)
+	waitForMedia(t, c, 10*time.Second, append(clients, newcomer), standby)
+	checkDataTexts(t, expected, clients...)
+	healPartition(c)
+	c.WaitUntilProtected(5*time.Second, room, len(clients)+1)
+	checkSessionCount(t, clients, 2)
+	checkSessionCount(t, []*client{newcomer}, 1)
+}
+
+// A takeover cannot consult the store, so it cannot be prevented here.
+func TestJoinsAndMessagesContinueAfterAMinorityHasTakenARoom(t *testing.T) {
+	t.Parallel()
 	for _, partition := range ambiguousPartitions {
 		t.Run(fmt.Sprintf("%+v", partition), func(t *testing.T) {
-			expectedfailure.Mark(t, "without the store, a standby takes over after resets, in one zone, or on one client's silence, since the owner may be dead")
-			c, _, _ := partition.startPartition(t)
-			c.Loop.RunFor(10 * time.Second)
-			checkTakeoverCount(t, c, 0)
+			c, clients, standby := partition.startPartition(t)
+			c.Loop.RunFor(time.Second)
+			checkStoreSideContinues(t, c, clients, standby)
 		})
+	}
+	t.Run("outages of several clients", func(t *testing.T) {
+		c := controltest.New(t, controltest.Options{ZoneCount: 3})
+		clients := c.StartRoom(room, 4)
+		_, standby := cutOffStandby(c, false)
+		c.Loop.RunFor(500 * time.Millisecond)
+		reportSilence(c, c.Gateways[0], clients, 400*time.Millisecond)
+		checkStoreSideContinues(t, c, clients, standby)
+	})
+}
+
+func TestDroppedStandbyNeverClaimsAndItsClientsRejoin(t *testing.T) {
+	t.Parallel()
+	for name, heal := range map[string]func(c *cluster, standby *process){
+		"all":   func(c *cluster, _ *process) { healPartition(c) },
+		"store": func(_ *cluster, standby *process) { standby.IsStoreBlocked = false },
+		"nodes": func(c *cluster, standby *process) { healPartition(c); standby.IsStoreBlocked = true },
+	} {
+		for _, isReset := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, reset %t", name, isReset), func(t *testing.T) {
+				c := controltest.New(t, controltest.Options{NodeCount: 4})
+				clients := c.StartRoom(room, 3)
+				moveToGateway(c, clients, c.Gateways[1])
+				header := c.ReadHeader(room)
+				owner, standby := cutOffStandby(c, isReset)
+				waitForMedia(t, c, time.Second, clients, owner)
+				c.WaitUntil(time.Second, "the standby is dropped", func() bool { return !c.HasGrant(room, standby) })
+				heal(c, standby)
+				timeout := time.Second
+				if name == "store" {
+					// The standby closes the room after 2 s, and cannot tell the owner.
+					timeout = 3500 * time.Millisecond
+					for _, member := range clients {
+						member.SilenceTimeout = 700 * time.Millisecond
+					}
+				}
+				waitForMedia(t, c, timeout, clients, standby)
+				if actual := c.ReadHeader(room).Owner; actual != header.Owner {
+					t.Fatalf("the owner is %+v, expected %+v", actual, header.Owner)
+				}
+				checkSessionCount(t, clients, 2)
+				checkRoomWorks(t, c, clients)
+			})
+		}
 	}
 }
 

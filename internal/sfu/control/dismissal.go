@@ -88,6 +88,19 @@ func (n *Node) handleDismissal(dismissal *wire.Dismissal) {
 	}
 }
 
+// handleOwnDrop ends a takeover whose grant the header of owner lacks. The clients need new sessions from an owner with a lower
+// epoch, whose connections may recover later than the store's. So their media continues until its dismissal, for a short while.
+func (r *room) handleOwnDrop(owner roster.Grant) {
+	n := r.node
+	dismissal := &wire.Dismissal{Room: r.key.Name, Grant: n.newGrant(r.key.Epoch), Owner: owner}
+	if owner.Address == "" || owner.Epoch > r.key.Epoch {
+		n.handleDismissal(dismissal)
+		return
+	}
+	r.sendLocation(owner.Address)
+	n.loop.RunAfter(maxBackoffPeriod, func() { n.handleDismissal(dismissal) })
+}
+
 // listFollowedSessions returns the sessions whose clients may have followed this node's takeover.
 func (r *room) listFollowedSessions() (keys []mediaplane.SessionKey) {
 	isRecent := r.node.loop.Now().Sub(r.takeoverTime) < nominationTimeout

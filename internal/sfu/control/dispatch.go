@@ -52,9 +52,6 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 	case envelope.Holding != nil:
 		if lookup := n.lookups[envelope.Holding.Room]; lookup != nil {
 			lookup.hasOwnerAnswered = lookup.hasOwnerAnswered || address == lookup.header.Owner.Address
-			if slices.Contains(lookup.queried, address) {
-				lookup.querySuccessor(envelope.Holding.Successor)
-			}
 			lookup.handleHolding(address, envelope.Holding.Owner)
 		} else {
 			n.handleOwnerHolding(address, envelope.Holding)

@@ -79,7 +79,7 @@ func TestCallFailsOverWithoutTheStoreAndTheGateways(t *testing.T) {
 	}
 }
 
-func TestEndIsUnavailableBesideARivalWhoseGatewayWasResetEarlier(t *testing.T) {
+func TestEndIsPendingBesideADroppedHolderWhoseGatewayWasResetEarlier(t *testing.T) {
 	c, clients, _ := startAudioCall(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
 	_, standby := c.GetRoles(room)
 	c.Gateways[0].RefusedPeers = slices.DeleteFunc(slices.Clone(c.Nodes), func(node *process) bool { return node == standby })
@@ -90,15 +90,15 @@ func TestEndIsUnavailableBesideARivalWhoseGatewayWasResetEarlier(t *testing.T) {
 	checkIsForwarded(t, standby, clients[0])
 }
 
-func TestEndIsUnavailableBesideARivalWhoseGatewaySeemedToExitEarlier(t *testing.T) {
+func TestEndIsPendingBesideADroppedHolderWhoseGatewaySeemedToExitEarlier(t *testing.T) {
 	checkEndAfterGatewayReset(t, 6*time.Second)
 }
 
-func TestEndIsUnavailableBesideARivalWhoseGatewaySeemedToExitLongAgo(t *testing.T) {
+func TestEndIsPendingBesideADroppedHolderWhoseGatewaySeemedToExitLongAgo(t *testing.T) {
 	checkEndAfterGatewayReset(t, 11*time.Minute)
 }
 
-func TestRemovalIsUnavailableBesideAMajorityWhoseGatewaySeemedToExitEarlier(t *testing.T) {
+func TestRemovalIsPendingBesideAMajorityWhoseGatewaySeemedToExitEarlier(t *testing.T) {
 	c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
 	member := startDataClient(c, c.Gateways[1])
 	startDataClient(c, c.Gateways[1])
@@ -221,10 +221,10 @@ func restartNodeAfter(c *cluster, node *process, downtime time.Duration) {
 func checkRemovalAfterPartialHealing(t *testing.T, chooseLostNode func(c *cluster, first, second *process) *process) {
 	c, member, _, first, second := startPartiallyHealedRoom(t)
 	restartNodeAfter(c, chooseLostNode(c, first, second), 6*time.Second)
-	checkRemovalBesideRival(t, c, first, member)
+	checkRemovalBesideDroppedHolder(t, c, first, member)
 }
 
-func checkRemovalBesideRival(t *testing.T, c *cluster, first *process, member *client) {
+func checkRemovalBesideDroppedHolder(t *testing.T, c *cluster, first *process, member *client) {
 	t.Helper()
 	if owners := c.ListOwners(room); len(owners) != 2 || !slices.Contains(owners, first) {
 		t.Fatalf("the room has %d owners, expected %s and one other", len(owners), first.Address)
@@ -232,27 +232,27 @@ func checkRemovalBesideRival(t *testing.T, c *cluster, first *process, member *c
 	checkRemovalIsPendingUntilAcknowledged(t, c, member)
 }
 
-func TestRemovalIsUnavailableWhileAnEarlierLostStandbyStaysCutOff(t *testing.T) {
+func TestRemovalIsPendingWhileAnEarlierLostStandbyStaysCutOff(t *testing.T) {
 	checkRemovalAfterPartialHealing(t, func(_ *cluster, _, second *process) *process { return second })
 }
 
-func TestLossOfAStandbyWithoutAMajorityKeepsTheEarlierRival(t *testing.T) {
+func TestLossOfAStandbyWithoutAMajorityKeepsTheEarlierDroppedHolder(t *testing.T) {
 	checkRemovalAfterPartialHealing(t, func(c *cluster, first, _ *process) *process {
 		return slices.DeleteFunc(c.ListStandbys(room), func(node *process) bool { return node.Zone != first.Zone || node == first })[0]
 	})
 }
 
-func TestRivalWhoseMajorityHasReturnedOutlastsTheOwner(t *testing.T) {
+func TestDroppedHolderWhoseMajorityHasReturnedOutlastsTheOwner(t *testing.T) {
 	checkRemovalAfterPartialHealing(t, func(c *cluster, first, _ *process) *process {
 		return slices.DeleteFunc(c.ListOwners(room), func(owner *process) bool { return owner == first })[0]
 	})
 }
 
-func TestSuccessorAwaitsARivalAfterAnotherStandbyHasFailed(t *testing.T) {
+func TestSuccessorAwaitsADroppedHolderAfterAnotherStandbyHasFailed(t *testing.T) {
 	c, member, owner, first, _ := startPartiallyHealedRoom(t)
 	restartNodeAfter(c, c.ListStandbys(room)[0], 2*time.Second)
 	restartNodeAfter(c, owner, 6*time.Second)
-	checkRemovalBesideRival(t, c, first, member)
+	checkRemovalBesideDroppedHolder(t, c, first, member)
 }
 
 func TestSuccessorWithAnEarlierWallClockAwaitsTheReplacedStandby(t *testing.T) {
@@ -261,23 +261,23 @@ func TestSuccessorWithAnEarlierWallClockAwaitsTheReplacedStandby(t *testing.T) {
 		standby.StepClock(-time.Minute)
 	}
 	restartNodeAfter(c, owner, 6*time.Second)
-	checkRemovalBesideRival(t, c, first, member)
+	checkRemovalBesideDroppedHolder(t, c, first, member)
 }
 
-func TestRivalWhoseMajorityHasReturnedOutlastsAPromptRestartOfTheOwner(t *testing.T) {
+func TestDroppedHolderWhoseMajorityHasReturnedOutlastsAPromptRestartOfTheOwner(t *testing.T) {
 	c, member, owner, first, _ := startPartiallyHealedRoom(t)
 	restartNodeAfter(c, owner, 0)
-	checkRemovalBesideRival(t, c, first, member)
+	checkRemovalBesideDroppedHolder(t, c, first, member)
 }
 
-func TestUnregisteredRivalWhoseMajorityHasReturnedOutlastsTheOwner(t *testing.T) {
+func TestUnregisteredDroppedHolderWhoseMajorityHasReturnedOutlastsTheOwner(t *testing.T) {
 	c, member, owner, first, _ := startPartiallyHealedRoom(t)
 	c.Loop.RunFor(85 * time.Second)
 	restartNodeAfter(c, owner, 6*time.Second)
-	checkRemovalBesideRival(t, c, first, member)
+	checkRemovalBesideDroppedHolder(t, c, first, member)
 }
 
-func TestRivalWhoseMajorityHasReturnedConfirmsNoResume(t *testing.T) {
+func TestDroppedHolderWhoseMajorityHasReturnedConfirmsNoResume(t *testing.T) {
 	for _, test := range []struct{ delay, downtime time.Duration }{{0, 0}, {85 * time.Second, 6 * time.Second}} {
 		t.Run(fmt.Sprintf("delay %s, downtime %s", test.delay, test.downtime), func(t *testing.T) {
 			c, member, owner, _, _ := startPartiallyHealedRoom(t)
@@ -297,7 +297,7 @@ func TestRivalWhoseMajorityHasReturnedConfirmsNoResume(t *testing.T) {
 	}
 }
 
-func TestRemovalIsUnavailableAtASuccessorThatSeesNoLostMajority(t *testing.T) {
+func TestRemovalIsPendingAtASuccessorThatSeesNoLostMajority(t *testing.T) {
 	c := controltest.New(t, controltest.Options{NodeCount: 24, ZoneCount: 3, GatewayCount: 3})
 	clients := startMixedRoom(c, 0)
 	moveToGateway(c, clients, c.Gateways[1])
@@ -367,7 +367,7 @@ func TestEndIsConfirmedAfterOneOfTwoCrashedHostsHasReturned(t *testing.T) {
 	checkOperationCode(t, c, "end", member, "")
 }
 
-func TestRemovalIsUnavailableBesideAMajorityThatAnEarlierOwnerHasLost(t *testing.T) {
+func TestRemovalIsPendingBesideAMajorityThatAnEarlierOwnerHasLost(t *testing.T) {
 	c := controltest.New(t, controltest.Options{NodeCount: 9, ZoneCount: 3, GatewayCount: 3})
 	clients := startMixedRoom(c, 0)
 	moveToGateway(c, clients, c.Gateways[1])

@@ -84,7 +84,6 @@ func (l *lookup) queryHolders() {
 			l.node.send(address, &wire.Envelope{Query: &wire.Query{Room: l.request.Room}})
 		}
 	}
-	l.querySuccessor(l.node.successors[l.request.Room])
 	if len(l.queried) == 0 {
 		l.claimRoom()
 		return
@@ -98,15 +97,6 @@ func (l *lookup) queryHolders() {
 	})
 }
 
-// querySuccessor also asks a standby that has taken over with a revoked grant, which the header does not list.
-func (l *lookup) querySuccessor(successor roster.Grant) {
-	isUnlisted := successor.Epoch > l.header.Owner.Epoch && !slices.Contains(l.header.ListHolders(), successor)
-	if address := successor.Address; isUnlisted && address != "" && address != l.node.self.Address && !slices.Contains(l.queried, address) {
-		l.queried = append(l.queried, address)
-		l.node.send(address, &wire.Envelope{Query: &wire.Query{Room: l.request.Room}})
-	}
-}
-
 // handleQuery stays silent while a worker hangs, as heartbeats do.
 func (n *Node) handleQuery(address, name string) {
 	owner := n.getKnownOwner(name)
@@ -114,7 +104,7 @@ func (n *Node) handleQuery(address, name string) {
 		owner = l.grant
 	}
 	if !n.workers.isHung() {
-		n.send(address, &wire.Envelope{Holding: &wire.Holding{Room: name, Owner: owner, Successor: n.successors[name]}})
+		n.send(address, &wire.Envelope{Holding: &wire.Holding{Room: name, Owner: owner}})
 	}
 }
 

@@ -74,7 +74,7 @@ func omitAcknowledgements(clients []*client) {
 	}
 }
 
-func TestEndAndItsRepetitionsAreUnavailableWhileALostStandbyMayServeTheRoom(t *testing.T) {
+func TestEndAndItsRepetitionsArePendingWhileALostStandbyMayServeTheRoom(t *testing.T) {
 	for _, test := range []struct {
 		nodeCount int
 		isReset   bool
@@ -100,7 +100,7 @@ func TestEndAndItsRepetitionsAreUnavailableWhileALostStandbyMayServeTheRoom(t *t
 	}
 }
 
-func TestRepeatedRemovalIsUnavailableWhileARivalServesTheMember(t *testing.T) {
+func TestRepeatedRemovalIsPendingWhileADroppedHolderServesTheMember(t *testing.T) {
 	c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
 	clients := c.StartRoom(room, 3)
 	moveToGateway(c, clients, c.Gateways[0])
@@ -148,7 +148,7 @@ func checkRemovalAfterLostNodesReturn(t *testing.T, nodeCount int) {
 	checkOperationCode(t, c, "remove", clients[0], "")
 }
 
-func TestRepeatedEndIsUnavailableAfterTheOwnerHasDrained(t *testing.T) {
+func TestRepeatedEndIsPendingAfterTheOwnerHasDrained(t *testing.T) {
 	c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
 	clients := c.StartRoom(room, 3)
 	moveToGateway(c, clients, c.Gateways[0])

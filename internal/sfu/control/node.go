@@ -92,9 +92,7 @@ type Node struct {
 	// queriedOwners holds, by room, the owners that the latest step of the scan has asked.
 	queriedOwners map[string]roster.Grant
 	resumeQueue   resumeQueue
-	// successors is keyed by room.
-	successors map[string]roster.Grant
-	data       *nodeData
+	data          *nodeData
 	// participantCount, reservedCount and hintedCount are the sums over rooms, and replicatedCount is reservedCount for those with a standby.
 	participantCount, reservedCount, hintedCount, replicatedCount int
 	growth                                                        placement.GrowthForecast
@@ -138,7 +136,7 @@ type Node struct {
 func New(config Config) *Node {
 	n := &Node{
 		config: config, loop: config.Loop, logger: config.Logger, lookups: map[string]*lookup{}, startTime: config.Loop.Now(),
-		successors: map[string]roster.Grant{},
+
 		self: registry.Node{
 			Name: config.Name, Address: config.Address, Zone: config.Zone,
 			Incarnation: config.Random.Uint64() | 1, Candidates: config.Candidates,

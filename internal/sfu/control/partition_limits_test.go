@@ -8,16 +8,6 @@ import (
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 )
 
-func TestMinorityTakesNoRoomWhenSeveralClientsHaveOutages(t *testing.T) {
-	expectedfailure.Mark(t, "without the store, a standby takes two clients' silence for the failure of the other zones")
-	c := controltest.New(t, controltest.Options{ZoneCount: 3})
-	clients := c.StartRoom(room, 4)
-	cutOffStandby(c, false)
-	c.Loop.RunFor(500 * time.Millisecond)
-	reportSilence(c, c.Gateways[0], clients, 400*time.Millisecond)
-	checkTakeoverCount(t, c, 0)
-}
-
 func TestMemberWhoReachesOnlyIsolatedGatewayIsKept(t *testing.T) {
 	c := controltest.New(t, controltest.Options{})
 	member := startMixedRoom(c, 0)[0]

@@ -52,7 +52,7 @@ type standbyLink struct {
 
 type ackWaiter struct {
 	sequence uint64
-	callback func(isAcknowledged bool)
+	callback func()
 }
 
 func (r *room) newStandbyLink(standby wire.Standby) *standbyLink {
@@ -107,7 +107,7 @@ func (l *standbyLink) releaseWaiters() {
 	waiters := l.waiters
 	l.waiters = nil
 	for _, waiter := range waiters {
-		waiter.callback(false)
+		waiter.callback()
 	}
 }
 
@@ -127,28 +127,25 @@ func (l *standbyLink) markChanged(id protocol.MemberID, isUrgent bool) {
 
 // runAfterReplication calls callback once each standby has the room's present state, or has
 // failed. Callbacks run in the order of the calls.
-func (r *room) runAfterReplication(callback func(isAcknowledged bool)) {
-	pendingCount, hasEveryAck := 1, true
-	handleResult := func(isAcknowledged bool) {
-		hasEveryAck = hasEveryAck && isAcknowledged
+func (r *room) runAfterReplication(callback func()) {
+	pendingCount := 1
+	finishOne := func() {
 		if pendingCount--; pendingCount == 0 {
-			callback(hasEveryAck)
+			callback()
 		}
 	}
 	for _, link := range r.standbys {
-		pendingCount++
-		if link.hasFailed() && len(link.waiters) == 0 {
-			handleResult(false)
-			continue
+		if !link.hasFailed() || len(link.waiters) > 0 {
+			pendingCount++
+			link.waiters = append(link.waiters, ackWaiter{link.sequence + 1, finishOne})
+			link.timer.SetNoLaterThan(r.node.loop.Now())
 		}
-		link.waiters = append(link.waiters, ackWaiter{link.sequence + 1, handleResult})
-		link.timer.SetNoLaterThan(r.node.loop.Now())
 	}
-	handleResult(true)
+	finishOne()
 }
 
 // runAfterReplicatedCommit is runAfterReplication for the staged state. A room that was claimed empty first appoints the standbys that this state needs.
-func (r *room) runAfterReplicatedCommit(callback func(isAcknowledged bool)) {
+func (r *room) runAfterReplicatedCommit(callback func()) {
 	r.writer.RunAfterCommit(func() {
 		if len(r.standbys) > 0 || r.isClosed {
 			r.runAfterReplication(callback)
@@ -230,7 +227,7 @@ func (l *standbyLink) handleAck(ack *wire.ReplicationAck) {
 		for len(l.waiters) > 0 && l.waiters[0].sequence <= ack.Sequence {
 			callback := l.waiters[0].callback
 			l.waiters = l.waiters[1:]
-			callback(true)
+			callback()
 		}
 		if isFirst {
 			r.addStandbysToSessions()

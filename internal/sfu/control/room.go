@@ -248,7 +248,6 @@ func (r *room) yieldOwnership(owner roster.Grant) {
 	} else {
 		r.node.unreliableUntil = r.node.loop.Now().Add(unreliablePeriod)
 	}
-	r.node.recordSuccessor(r.key.Name, owner)
 	r.close(owner, closeDelay)
 }
 

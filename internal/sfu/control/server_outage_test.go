@@ -65,7 +65,7 @@ func TestMediaContinuesOnANodeThatHasLostTheStoreEveryGatewayAndEveryNode(t *tes
 	}
 }
 
-func TestRemovalIsUnavailableWhileStandbysWithoutAGatewayServeTheMember(t *testing.T) {
+func TestRemovalIsPendingWhileStandbysWithoutAGatewayServeTheMember(t *testing.T) {
 	c, clients, _ := startAudioCall(t, controltest.Options{ZoneCount: 3})
 	standbys := c.ListStandbys(room)
 	cutOffWithoutGateway(c, standbys, clients, false)

@@ -127,7 +127,7 @@ func (r *room) claimHeader() {
 			r.reportLoss()
 			retry(restoration.ErrPending)
 		case !header.HasHolder(grant):
-			n.handleDismissal(&wire.Dismissal{Room: r.key.Name, Grant: grant, Owner: header.Owner})
+			r.handleOwnDrop(header.Owner)
 		default:
 			roster.Claim(n.loop, n.store, header, grant, func(writer *roster.Writer, err error) {
 				if err != nil {

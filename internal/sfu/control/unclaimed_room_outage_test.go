@@ -241,9 +241,9 @@ func TestUnclaimedOwnerConfirmsNoClientThatWasOfflineWhenTheOthersWereTakenBack(
 				offline := startClientAt(c, c.Gateways[gatewayIndex], true, false)
 				c.Loop.RunAfter(5*time.Second+outageDelay, func() { offline.IsOffline = true })
 				c.Loop.RunFor(5 * time.Second)
-				owner, rival := cutOffStandby(c, true)
+				owner, dropped := cutOffStandby(c, true)
 				waitForMedia(t, c, time.Second, others, owner)
-				waitForMedia(t, c, 12*time.Second, others, rival)
+				waitForMedia(t, c, 12*time.Second, others, dropped)
 				c.Loop.RunFor(10 * time.Second)
 				offline.IsOffline, offline.OnlyGateway = false, c.Gateways[0]
 				if c.Loop.RunFor(6 * time.Second); offline.IsConfirmed() {
@@ -298,14 +298,14 @@ func TestUnclaimedOwnerConfirmsNoClientThatWasOfflineWhenTheLastSenderChangedSid
 	c := controltest.New(t, controltest.Options{NodeCount: 2, ZoneCount: 1, GatewayCount: 3})
 	sender, offline := startClientAt(c, c.Gateways[0], true, false), startClientAt(c, c.Gateways[0], true, false)
 	c.Loop.RunFor(3 * time.Second)
-	owner, rival := cutOffStandby(c, true)
+	owner, dropped := cutOffStandby(c, true)
 	waitForMedia(t, c, time.Second, []*client{sender, offline}, owner)
 	c.Loop.RunFor(5 * time.Second)
 	offline.IsOffline = true
 	c.Loop.RunFor(10 * time.Second)
 	sender.OnlyGateway = c.Gateways[1]
 	sender.Disconnect()
-	waitForMedia(t, c, 12*time.Second, []*client{sender}, rival)
+	waitForMedia(t, c, 12*time.Second, []*client{sender}, dropped)
 	c.Loop.RunFor(2 * time.Second)
 	checkSocketIsNotConfirmed(t, c, resumeWithSession(c, c.Gateways[0], offline, offline.GetSessionID()))
 }

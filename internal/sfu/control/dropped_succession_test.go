@@ -7,7 +7,7 @@ import (
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 )
 
-func TestSuccessorOfARivalConfirmsNoResumeWithoutAMajority(t *testing.T) {
+func TestSuccessorOfADroppedHolderConfirmsNoResumeWithoutAMajority(t *testing.T) {
 	for _, fault := range []string{"drain", "restart"} {
 		t.Run(fault, func(t *testing.T) {
 			c := controltest.New(t, controltest.Options{NodeCount: 6, ZoneCount: 3, GatewayCount: 3})

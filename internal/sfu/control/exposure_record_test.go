@@ -10,13 +10,13 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-// startCallWithRival returns a call whose first standby is cut off by resets, with the gateway of all its clients.
-func startCallWithRival(t *testing.T, nodeCount int) (c *cluster, clients []*client, owner, rival *process) {
+// startCallWithDroppedHolder returns a call whose first standby is cut off by resets, with the gateway of all its clients.
+func startCallWithDroppedHolder(t *testing.T, nodeCount int) (c *cluster, clients []*client, owner, dropped *process) {
 	c = controltest.New(t, controltest.Options{NodeCount: nodeCount, ZoneCount: 3, GatewayCount: 3})
 	clients = c.StartRoom(room, 3)
 	moveToGateway(c, clients, c.Gateways[0])
-	owner, rival = cutOffStandby(c, true)
-	return c, clients, owner, rival
+	owner, dropped = cutOffStandby(c, true)
+	return c, clients, owner, dropped
 }
 
 func checkHasSession(t *testing.T, node *process, member *client, expected bool) {
@@ -26,7 +26,7 @@ func checkHasSession(t *testing.T, node *process, member *client, expected bool)
 	}
 }
 
-func TestRemovalIsUnavailableAtTheNextOwnerWhileARivalServesTheMember(t *testing.T) {
+func TestRemovalIsPendingAtTheNextOwnerWhileADroppedHolderServesTheMember(t *testing.T) {
 	for _, test := range []struct {
 		operation                string
 		nodeCount                int
@@ -44,9 +44,9 @@ func TestRemovalIsUnavailableAtTheNextOwnerWhileARivalServesTheMember(t *testing
 	} {
 		for _, areClientsBlocked := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%+v, clients blocked %t", test, areClientsBlocked), func(t *testing.T) {
-				c, clients, owner, rival := startCallWithRival(t, test.nodeCount)
+				c, clients, owner, dropped := startCallWithDroppedHolder(t, test.nodeCount)
 				for _, node := range c.Nodes {
-					if areClientsBlocked && node != owner && node != rival {
+					if areClientsBlocked && node != owner && node != dropped {
 						node.BlockedClients = clients
 					}
 				}
@@ -61,11 +61,11 @@ func TestRemovalIsUnavailableAtTheNextOwnerWhileARivalServesTheMember(t *testing
 				for range 2 {
 					checkOperationCode(t, c, test.operation, clients[0], controltest.CodePending)
 					c.Loop.RunFor(20 * time.Second)
-					checkHasSession(t, rival, clients[0], true)
+					checkHasSession(t, dropped, clients[0], true)
 				}
 				healPartition(c)
 				c.Loop.RunFor(10 * time.Second)
-				checkHasSession(t, rival, clients[0], false)
+				checkHasSession(t, dropped, clients[0], false)
 				if slices.ContainsFunc(c.ReadRoster(room).Members, func(member protocol.Member) bool { return member.ID == clients[0].MemberID }) {
 					checkOperationCode(t, c, test.operation, clients[0], "")
 				}
@@ -84,27 +84,27 @@ func TestDrainingOwnerConfirmsNoEndBeforeItNoticesALostStandby(t *testing.T) {
 	checkOperationCode(t, c, "end", clients[0], controltest.CodePending)
 }
 
-func TestRepeatedEndIsUnavailableThroughALongPartition(t *testing.T) {
+func TestRepeatedEndIsPendingThroughALongPartition(t *testing.T) {
 	for _, interval := range []time.Duration{4 * time.Minute, 24 * time.Minute} {
 		t.Run(interval.String(), func(t *testing.T) {
-			c, clients, _, rival := startCallWithRival(t, 6)
+			c, clients, _, dropped := startCallWithDroppedHolder(t, 6)
 			for elapsed := time.Duration(0); elapsed < 24*time.Minute; elapsed += interval {
 				checkOperationCode(t, c, "end", clients[0], controltest.CodePending)
 				c.Loop.RunFor(interval)
 			}
-			checkHasSession(t, rival, clients[0], true)
+			checkHasSession(t, dropped, clients[0], true)
 			checkOperationCode(t, c, "end", clients[0], controltest.CodePending)
 		})
 	}
 }
 
-// endCallAndRestartOwner leaves a record of rival in the store, and none in any node's memory.
-func endCallAndRestartOwner(t *testing.T) (c *cluster, member *client, rival *process) {
-	c, clients, owner, rival := startCallWithRival(t, 3)
+// endCallAndRestartOwner leaves a record of the dropped standby in the store, and none in any node's memory.
+func endCallAndRestartOwner(t *testing.T) (c *cluster, member *client, dropped *process) {
+	c, clients, owner, dropped := startCallWithDroppedHolder(t, 3)
 	checkOperationCode(t, c, "end", clients[0], controltest.CodePending)
 	owner.Restart()
 	c.Loop.RunFor(20 * time.Second)
-	return c, clients[0], rival
+	return c, clients[0], dropped
 }
 
 func advanceWallClocks(c *cluster, step time.Duration) {
@@ -113,18 +113,18 @@ func advanceWallClocks(c *cluster, step time.Duration) {
 	}
 }
 
-func TestRepeatedEndIsNotFoundOnceTheRivalOrItsGatewayHasRestarted(t *testing.T) {
+func TestRepeatedEndIsNotFoundOnceTheDroppedHolderOrItsGatewayHasRestarted(t *testing.T) {
 	for _, isGateway := range []bool{false, true} {
 		t.Run(fmt.Sprint("gateway ", isGateway), func(t *testing.T) {
-			c, member, rival := endCallAndRestartOwner(t)
-			rival.Kill()
+			c, member, dropped := endCallAndRestartOwner(t)
+			dropped.Kill()
 			c.Gateways[0].Kill()
 			healPartition(c)
 			checkOperationCode(t, c, "end", member, controltest.CodePending)
 			if isGateway {
 				c.Gateways[0].Restart()
 			} else {
-				rival.Restart()
+				dropped.Restart()
 			}
 			c.Loop.RunFor(10 * time.Second)
 			checkOperationCode(t, c, "end", member, protocol.ErrorNotFound)
@@ -132,7 +132,7 @@ func TestRepeatedEndIsNotFoundOnceTheRivalOrItsGatewayHasRestarted(t *testing.T)
 	}
 }
 
-func TestRemovalOfALaterMemberIsConfirmedDespiteARecordedRival(t *testing.T) {
+func TestRemovalOfALaterMemberIsConfirmedDespiteARecordedDroppedHolder(t *testing.T) {
 	c, _, _ := endCallAndRestartOwner(t)
 	newcomer := c.NewClient(room)
 	newcomer.OnlyGateway = c.Gateways[1]
@@ -142,10 +142,10 @@ func TestRemovalOfALaterMemberIsConfirmedDespiteARecordedRival(t *testing.T) {
 }
 
 // skipDay advances the wall clocks by 25 hours. A node's expiry clock is never ahead of its monotonic one, so the processes restart.
-func skipDay(c *cluster, rival *process) {
+func skipDay(c *cluster, dropped *process) {
 	advanceWallClocks(c, 25*time.Hour)
 	for _, p := range slices.Concat(c.Nodes, c.Gateways[1:]) {
-		if p != rival {
+		if p != dropped {
 			p.Restart()
 		}
 	}
@@ -153,16 +153,16 @@ func skipDay(c *cluster, rival *process) {
 }
 
 func TestRecordOfAStandbyThatHasCrashedLastsUntilItsRetirement(t *testing.T) {
-	c, member, rival := endCallAndRestartOwner(t)
-	rival.Kill()
+	c, member, dropped := endCallAndRestartOwner(t)
+	dropped.Kill()
 	c.Gateways[0].Kill()
-	skipDay(c, rival)
+	skipDay(c, dropped)
 	checkEndIsPendingUntilRetirement(t, c, member)
 }
 
-func TestRepeatedEndIsUnavailableAfterADayOfPartition(t *testing.T) {
-	c, member, rival := endCallAndRestartOwner(t)
-	skipDay(c, rival)
+func TestRepeatedEndIsPendingAfterADayOfPartition(t *testing.T) {
+	c, member, dropped := endCallAndRestartOwner(t)
+	skipDay(c, dropped)
 	checkOperationCode(t, c, "end", member, controltest.CodePending)
 }
 
@@ -184,7 +184,7 @@ func cutOffOwner(c *cluster, hiddenClients []*client, isReset bool, delay time.D
 	return owner
 }
 
-func TestRemovalIsUnavailableWhileThePreviousOwnerServesTheMember(t *testing.T) {
+func TestRemovalIsPendingWhileThePreviousOwnerServesTheMember(t *testing.T) {
 	for _, isReset := range []bool{false, true} {
 		// After a minute the hidden members have timed out.
 		for _, delay := range []time.Duration{0, 10 * time.Second, time.Minute} {
@@ -221,22 +221,22 @@ func TestEndIsConfirmedOnceEveryClientHasLeftACrashedHost(t *testing.T) {
 	}
 }
 
-func TestRepeatedRemovalIsUnavailableAfterTheOwnerHasTakenTheOthersBack(t *testing.T) {
+func TestRepeatedRemovalIsPendingAfterTheOwnerHasTakenTheOthersBack(t *testing.T) {
 	c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
 	clients := c.StartRoom(room, 4)
 	moveToGateway(c, clients[:1], c.Gateways[0])
 	moveToGateway(c, clients[1:], c.Gateways[1])
 	clients[0].OnlyGateway = c.Gateways[0]
-	_, rival := cutOffStandby(c, true)
+	_, dropped := cutOffStandby(c, true)
 	checkOperationCode(t, c, "remove", clients[0], controltest.CodePending)
-	waitForMedia(t, c, 12*time.Second, clients[1:], rival)
+	waitForMedia(t, c, 12*time.Second, clients[1:], dropped)
 	checkOperationCode(t, c, "remove", clients[0], controltest.CodePending)
-	checkHasSession(t, rival, clients[0], true)
+	checkHasSession(t, dropped, clients[0], true)
 	checkOperationCode(t, c, "remove", clients[1], "")
 }
 
 // The next owner takes the media, and the client's signalling stays with the standby beyond the partition.
-func TestEndIsUnavailableWhileAClientCanReturnToARival(t *testing.T) {
+func TestEndIsPendingWhileAClientCanReturnToADroppedHolder(t *testing.T) {
 	c := controltest.New(t, controltest.Options{NodeCount: 6, ZoneCount: 3, GatewayCount: 3})
 	clients := c.StartRoom(room, 3)
 	moveToGateway(c, clients, c.Gateways[0])
@@ -268,7 +268,7 @@ func TestEndIsConfirmedOnceTheOnlyMissingMemberHasTimedOut(t *testing.T) {
 	checkOperationCode(t, c, "end", clients[0], "")
 }
 
-func TestRecordedRivalConcernsOnlyItsMembersIdentities(t *testing.T) {
+func TestRecordedDroppedHolderConcernsOnlyItsMembersIdentities(t *testing.T) {
 	c, clients := crashHostBesideOfflineMembers(t, 2)
 	c.Loop.RunFor(11 * time.Minute)
 	// This write removes the leaves of the missing members from the log.
@@ -283,7 +283,7 @@ func TestEndAwaitsRetirementAfterSeveralMembersHaveVanishedWithAHost(t *testing.
 	checkEndIsPendingUntilRetirement(t, c, clients[0])
 }
 
-func TestRemovalIsUnavailableAfterTheNewOwnerHasDrainedAtOnce(t *testing.T) {
+func TestRemovalIsPendingAfterTheNewOwnerHasDrainedAtOnce(t *testing.T) {
 	c := controltest.New(t, controltest.Options{NodeCount: 6, ZoneCount: 3, GatewayCount: 3})
 	clients := c.StartRoom(room, 3)
 	moveToGateway(c, clients[2:], c.Gateways[1])
@@ -295,7 +295,7 @@ func TestRemovalIsUnavailableAfterTheNewOwnerHasDrainedAtOnce(t *testing.T) {
 	checkHasSession(t, owner, clients[0], true)
 }
 
-func TestRemovalIsUnavailableWhileAnOwnerWithoutAGatewayServesTheMember(t *testing.T) {
+func TestRemovalIsPendingWhileAnOwnerWithoutAGatewayServesTheMember(t *testing.T) {
 	c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
 	clients := c.StartRoom(room, 3)
 	moveToGateway(c, clients, c.Gateways[1])
@@ -326,7 +326,7 @@ func TestEndIsConfirmedAfterTheOnlyMissingMemberHasJoinedAgain(t *testing.T) {
 	checkOperationCode(t, c, "end", clients[0], "")
 }
 
-func TestRemovalIsUnavailableWhileThePreviousOwnerServesAReplacedMember(t *testing.T) {
+func TestRemovalIsPendingWhileThePreviousOwnerServesAReplacedMember(t *testing.T) {
 	for _, replacedCount := range []int{1, 2} {
 		t.Run(fmt.Sprint(replacedCount, " replaced"), func(t *testing.T) {
 			c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
@@ -388,24 +388,24 @@ func checkRemovalOfReplacedMember(t *testing.T, nodeCount int, ownerDelay time.D
 	moveToGateway(c, clients[2:], c.Gateways[1])
 	moveToGateway(c, clients[:2], c.Gateways[0])
 	clients[0].OnlyGateway, clients[1].OnlyGateway = c.Gateways[0], c.Gateways[0]
-	owner, rival := cutOffStandby(c, true)
-	rival.BlockedClients = clients[2:]
+	owner, dropped := cutOffStandby(c, true)
+	dropped.BlockedClients = clients[2:]
 	for _, member := range clients[:2] {
 		joinAgain(t, c, member)
 	}
 	c.Loop.RunFor(ownerDelay)
 	owner.Kill()
 	c.Loop.RunFor(40 * time.Second)
-	checkHasSession(t, rival, clients[0], true)
+	checkHasSession(t, dropped, clients[0], true)
 	checkOperationCode(t, c, "remove", clients[0], controltest.CodePending)
 }
 
-func TestRemovalIsUnavailableAtTheNextOwnerWhileAStandbyServesAReplacedMember(t *testing.T) {
+func TestRemovalIsPendingAtTheNextOwnerWhileAStandbyServesAReplacedMember(t *testing.T) {
 	checkRemovalOfReplacedMember(t, 3, 0)
 	checkRemovalOfReplacedMember(t, 6, 0)
 }
 
-func TestRemovalIsUnavailableWhileAStandbyServesOnlyReplacedMembers(t *testing.T) {
+func TestRemovalIsPendingWhileAStandbyServesOnlyReplacedMembers(t *testing.T) {
 	checkRemovalOfReplacedMember(t, 3, 1300*time.Millisecond)
 	checkRemovalOfReplacedMember(t, 3, 3*time.Second)
 	checkRemovalOfReplacedMember(t, 6, 1300*time.Millisecond)

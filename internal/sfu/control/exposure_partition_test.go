@@ -97,7 +97,7 @@ func TestEndIsConfirmedIfTheMembersWithoutMediaHaveAskedToRejoin(t *testing.T) {
 	}
 }
 
-func TestEndIsUnavailableBesideAnOwnerWhoseGatewaySeemedToExitEarlier(t *testing.T) {
+func TestEndIsPendingBesideAnOwnerWhoseGatewaySeemedToExitEarlier(t *testing.T) {
 	c, clients, owner := startAudioCall(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
 	moveToGateway(c, clients[2:], c.Gateways[1])
 	resetAndRefusePeers(c.Gateways[0], c.ListStandbys(room))
@@ -119,7 +119,7 @@ func cutOffOwnerWithoutGateway(t *testing.T, isReset bool) (c *cluster, hidden [
 	return c, clients[:2], owner
 }
 
-func TestRecordOfARivalWithoutAGatewayLastsUntilItAnswers(t *testing.T) {
+func TestRecordOfADroppedHolderWithoutAGatewayLastsUntilItAnswers(t *testing.T) {
 	c, hidden, owner := cutOffOwnerWithoutGateway(t, false)
 	checkOperationCode(t, c, "end", hidden[0], controltest.CodePending)
 	for _, p := range slices.Concat(c.Nodes, c.Gateways) {
@@ -136,12 +136,12 @@ func TestRecordOfARivalWithoutAGatewayLastsUntilItAnswers(t *testing.T) {
 	checkHasSession(t, owner, hidden[0], false)
 }
 
-func TestRemovalIsUnavailableWhileAResetOwnerWithoutAGatewayServesTheMember(t *testing.T) {
+func TestRemovalIsPendingWhileAResetOwnerWithoutAGatewayServesTheMember(t *testing.T) {
 	c, hidden, _ := cutOffOwnerWithoutGateway(t, true)
 	checkOperationCode(t, c, "remove", hidden[0], controltest.CodePending)
 }
 
-func TestRemovalIsUnavailableIfAProxyClosesTheConnectionsOfAnOwnerWithoutAGateway(t *testing.T) {
+func TestRemovalIsPendingIfAProxyClosesTheConnectionsOfAnOwnerWithoutAGateway(t *testing.T) {
 	c, clients, owner := startAudioCall(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
 	clients[0].IsSignallingBlocked, clients[1].IsSignallingBlocked = true, true
 	cutOffWithoutGateway(c, []*process{owner}, clients[:2], true)
@@ -153,7 +153,7 @@ func TestRemovalIsUnavailableIfAProxyClosesTheConnectionsOfAnOwnerWithoutAGatewa
 	checkOperationCode(t, c, "remove", clients[0], controltest.CodePending)
 }
 
-func TestRemovalIsUnavailableIfTheOwnerRestartsAtTheStartOfAPartition(t *testing.T) {
+func TestRemovalIsPendingIfTheOwnerRestartsAtTheStartOfAPartition(t *testing.T) {
 	c, clients, owner := startAudioCall(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
 	moveToGateway(c, clients, c.Gateways[0])
 	side := append(c.ListStandbys(room), c.Gateways[0])
@@ -187,7 +187,7 @@ func checkEndAfterOwnerRestart(t *testing.T, test holderLossCase, delay time.Dur
 	checkOperationCode(t, c, "end", hidden[0], controltest.CodePending)
 }
 
-func TestEndIsUnavailableIfTheOwnerRestartsInTheFirstSecondOfAPartition(t *testing.T) {
+func TestEndIsPendingIfTheOwnerRestartsInTheFirstSecondOfAPartition(t *testing.T) {
 	for _, test := range []holderLossCase{
 		{nodeCount: 3, losesGateway: true}, {nodeCount: 3, losesGateway: true, isSilent: true},
 		{nodeCount: 6, losesGateway: true, isSilent: true}, {nodeCount: 6}, {nodeCount: 6, isSilent: true},
@@ -198,7 +198,7 @@ func TestEndIsUnavailableIfTheOwnerRestartsInTheFirstSecondOfAPartition(t *testi
 	}
 }
 
-func TestEndIsUnavailableIfANewNodeClaimsTheRoomInAPartitionWithoutAGateway(t *testing.T) {
+func TestEndIsPendingIfANewNodeClaimsTheRoomInAPartitionWithoutAGateway(t *testing.T) {
 	checkEndAfterOwnerRestart(t, holderLossCase{nodeCount: 3}, 0)
 }
 
@@ -255,7 +255,7 @@ func TestEndAwaitsRetirementAtANewNodeAfterTheHoldersHaveCrashedWithResets(t *te
 	})
 }
 
-func TestEndIsUnavailableAfterAPartitionHasLeftTheGatewaysWithoutANode(t *testing.T) {
+func TestEndIsPendingAfterAPartitionHasLeftTheGatewaysWithoutANode(t *testing.T) {
 	checkEndAfterAllHoldersAreLost(t, 3, 1500*time.Millisecond, resetStandbys)
 }
 
@@ -317,11 +317,11 @@ func TestEndAwaitsRetirementAfterSeveralMembersHaveVanishedWithASilentOwner(t *t
 	checkEndAfterMembersVanish(t, func(owner *process) { owner.SetPaused(true) })
 }
 
-func TestRemovalIsUnavailableAfterAPartitionHasLeftTheRoomWithoutAnOwner(t *testing.T) {
+func TestRemovalIsPendingAfterAPartitionHasLeftTheRoomWithoutAnOwner(t *testing.T) {
 	checkRemovalAfterLateClaim(t, 6*time.Second)
 }
 
-func TestRemovalIsUnavailableAfterAPromptClaimInAPartitionWithoutAGateway(t *testing.T) {
+func TestRemovalIsPendingAfterAPromptClaimInAPartitionWithoutAGateway(t *testing.T) {
 	checkRemovalAfterLateClaim(t, 0)
 }
 
@@ -366,7 +366,7 @@ func checkEndAtReplacementNodes(t *testing.T, fault func(*cluster)) (owner *proc
 	return owner, hidden
 }
 
-func TestEndIsUnavailableAtNewNodesIfAProxyHasCutOffTheOldOnesWithAGateway(t *testing.T) {
+func TestEndIsPendingAtNewNodesIfAProxyHasCutOffTheOldOnesWithAGateway(t *testing.T) {
 	owner, hidden := checkEndAtReplacementNodes(t, func(c *cluster) {
 		side := append(slices.Clone(c.Nodes), c.Gateways[0])
 		cutOff(c, side, true)
