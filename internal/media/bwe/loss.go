@@ -21,6 +21,10 @@ const (
 	maxExcessWindow = time.Second
 	// A window's longest run of losses is a shorter outage if it has minOutagePackets. A policer causes many runs.
 	minOutagePackets = 8
+	// heavyLossMargin is the rise of a heavy random loss share that counts as overload.
+	heavyLossMargin = 0.15
+	// After heavyLossLifetime a new trial must confirm heavy random loss, so that a wrong result does not last.
+	heavyLossLifetime = 20 * time.Second
 )
 
 // lossModel separates a link's random loss from the loss that overload causes
@@ -28,21 +32,21 @@ const (
 type lossModel struct {
 	background  float64
 	sampleCount int
+	policer     policerDetector
 	// excessTime is the last excess, which packets sent before it cannot repeat.
 	excessTime eventloop.Time
 	// policedUntil ends the policedTime that follows it, in which the capacity is not raised.
 	policedUntil eventloop.Time
 	policedTime  time.Duration
+	trial        cutTrial
+	runsTrials   bool
+	// heavyLoss is a loss share above maxBackgroundLoss that a trial has shown to be random, or 0.
+	heavyLoss float64
 
-	deliveryTime   eventloop.Time
-	lastSequence   int64
-	lastSendTime   eventloop.Time
-	span           time.Duration
-	packetCount    int
-	lostCount      int
-	deliveredBytes int
-	// runLength counts the latest consecutive losses.
-	runLength, longestRunLength int
+	deliveryTime eventloop.Time
+	lastSequence int64
+	lastSendTime eventloop.Time
+	window       lossWindow
 }
 
 // addPacket records the outcome of a packet that met no long queue.
@@ -51,62 +55,117 @@ func (l *lossModel) addPacket(result *PacketResult) {
 		return
 	}
 	// Packets whose feedback was lost leave a gap that is not part of the span.
-	if l.packetCount > 0 && result.Sequence == l.lastSequence+1 {
-		l.span += result.SendTime.Sub(l.lastSendTime)
+	var interval time.Duration
+	if l.lastSendTime != 0 && result.Sequence == l.lastSequence+1 {
+		interval = result.SendTime.Sub(l.lastSendTime)
+	}
+	l.window.addPacket(result, interval)
+	l.trial.addPacket(result, interval)
+	// Heavy random loss has as many gaps as a policer.
+	if l.heavyLoss == 0 {
+		l.policer.addPacket(result, interval, l.getPlausibleLoss(result.SendTime))
 	}
 	l.lastSequence, l.lastSendTime = result.Sequence, result.SendTime
-	l.packetCount++
 	if result.IsReceived {
-		l.deliveredBytes += result.Size
-		l.deliveryTime, l.runLength = result.SendTime, 0
+		l.deliveryTime = result.SendTime
 		return
 	}
-	l.lostCount++
-	l.runLength++
-	l.longestRunLength = max(l.longestRunLength, l.runLength)
 	if result.SendTime.Sub(l.deliveryTime) > minOutage {
-		l.discardWindow()
+		l.discardEvidence()
 	}
 }
 
-// pollExcess returns the delivered rate if the window's loss is too high to be
-// background. Otherwise it learns from a window that has ended.
-func (l *lossModel) pollExcess(now eventloop.Time) (delivered Bitrate, isExcessive bool) {
-	span := l.span
-	if l.packetCount == 0 || span < maxExcessWindow/4 {
+// pollExcess returns the delivered rate if the recent loss is too high to be
+// background. Otherwise it learns from a window that has ended. capacity is the present belief.
+func (l *lossModel) pollExcess(now eventloop.Time, capacity Bitrate) (delivered Bitrate, isExcessive bool) {
+	var evidence lossWindow
+	switch {
+	case l.policer.isOverloaded():
+		evidence = l.policer.window
+	case l.window.span >= maxExcessWindow/4 && l.isWindowExcessive(now):
+		evidence = l.window
+	case l.window.span >= maxExcessWindow:
+		l.learnWindow(now)
+		return 0, false
+	default:
 		return 0, false
 	}
-	packetCount, lostCount := l.packetCount, l.lostCount
-	if l.longestRunLength >= minOutagePackets {
-		packetCount, lostCount = max(packetCount-l.longestRunLength, 1), lostCount-l.longestRunLength
+	delivered, l.heavyLoss = evidence.getDeliveredRate(), 0
+	if l.runsTrials && l.trial.capacity == 0 {
+		l.trial = cutTrial{capacity: capacity, before: evidence}
+	}
+	// A policer passes a probe on its burst allowance, so probing backs off while the loss recurs after each probe.
+	// Loss that continues without a probe has another cause, and must not delay the recovery from it.
+	if now.Sub(l.policedUntil) > maxPolicedTime/2 || now < l.policedUntil && now.Sub(l.excessTime) < minPolicedTime {
+		l.policedTime = max(l.policedTime/2, minPolicedTime)
+	} else if now >= l.policedUntil {
+		l.policedTime = min(2*l.policedTime, maxPolicedTime)
+	}
+	// A probe costs a starved link almost nothing, and is its only way to recover.
+	if delivered < starvedCapacity {
+		l.policedTime = minPolicedTime
+	}
+	l.excessTime, l.policedUntil = now, now.Add(l.policedTime)
+	l.discardEvidence()
+	return delivered.Scale(1 / (1 - l.background)), true
+}
+
+// pollRestoredCapacity returns, once, the capacity before a cut that did not reduce the loss, and otherwise 0.
+func (l *lossModel) pollRestoredCapacity(now eventloop.Time) Bitrate {
+	if !l.trial.isComplete() {
+		return 0
+	}
+	trial := l.trial
+	l.trial = cutTrial{}
+	if !trial.isLossRandom() {
+		return 0
+	}
+	l.heavyLoss = (trial.before.getLossShare() + trial.after.getLossShare()) / 2
+	l.policedUntil, l.policedTime = now, minPolicedTime
+	l.discardEvidence()
+	return trial.capacity
+}
+
+// getPlausibleLoss returns the share to which the random loss may just have risen. That is
+// the maximum, unless the link has lately shown a policer.
+func (l *lossModel) getPlausibleLoss(now eventloop.Time) float64 {
+	if now.Sub(l.policedUntil) > maxPolicedTime {
+		return maxBackgroundLoss
+	}
+	return minGapRate
+}
+
+// isWindowExcessive reports whether the window has lost more packets than random loss and one outage explain.
+func (l *lossModel) isWindowExcessive(now eventloop.Time) bool {
+	window := l.window.removeOutage()
+	packetCount, lostCount := float64(window.packetCount), float64(window.lostCount)
+	if l.heavyLoss > 0 {
+		// The second term is three standard deviations at a share of one half.
+		return lostCount > (l.heavyLoss+heavyLossMargin)*packetCount+1.5*math.Sqrt(packetCount)
 	}
 	// Bursts make the variance of the count about three times its mean.
-	expected := max(l.background, 0.02, 0.1*(1-float64(l.sampleCount)/lossMemory)) * float64(packetCount)
-	isExcessive = float64(lostCount) > expected+5*math.Sqrt(3*expected)+8
-	// Unless the link has just shown a policer, its background loss may have risen to the maximum.
-	if expected = maxBackgroundLoss * float64(packetCount); now.Sub(l.policedUntil) > maxPolicedTime {
-		isExcessive = isExcessive && float64(lostCount) > expected+3*math.Sqrt(3*expected)
-	}
-	if !isExcessive && span < maxExcessWindow {
-		return 0, false
-	}
-	if isExcessive {
-		// A policer passes a probe on its burst allowance, so probing backs off while the loss recurs.
-		if l.policedTime = min(2*l.policedTime, maxPolicedTime); now.Sub(l.policedUntil) > maxPolicedTime/2 {
-			l.policedTime = minPolicedTime
-		}
-		l.excessTime, l.policedUntil = now, now.Add(l.policedTime)
-	} else {
-		l.sampleCount = min(l.sampleCount+packetCount, max(lossMemory, packetCount))
-		l.background += (float64(lostCount) - l.background*float64(packetCount)) / float64(l.sampleCount)
-		l.background = min(l.background, maxBackgroundLoss)
-	}
-	delivered = ComputeBitrate(l.deliveredBytes, span).Scale(1 / (1 - l.background))
-	l.discardWindow()
-	return delivered, isExcessive
+	expected := max(l.background, minGapRate, 0.1*(1-float64(l.sampleCount)/lossMemory)) * packetCount
+	plausible := l.getPlausibleLoss(now) * packetCount
+	return lostCount > max(expected+5*math.Sqrt(3*expected)+8, plausible+3*math.Sqrt(3*plausible))
 }
 
-func (l *lossModel) discardWindow() {
-	l.span, l.packetCount, l.lostCount, l.deliveredBytes = 0, 0, 0, 0
-	l.runLength, l.longestRunLength = 0, 0
+// learnWindow takes the window's loss as random, and starts a new window.
+func (l *lossModel) learnWindow(now eventloop.Time) {
+	window := l.window.removeOutage()
+	l.window = lossWindow{}
+	l.sampleCount = min(l.sampleCount+window.packetCount, max(lossMemory, window.packetCount))
+	l.background += (float64(window.lostCount) - l.background*float64(window.packetCount)) / float64(l.sampleCount)
+	l.background = min(l.background, maxBackgroundLoss)
+	if l.heavyLoss > 0 {
+		l.heavyLoss = (l.heavyLoss + window.getLossShare()) / 2
+	}
+	if l.heavyLoss <= maxBackgroundLoss || now.Sub(l.excessTime) > heavyLossLifetime {
+		l.heavyLoss = 0
+	}
+}
+
+// discardEvidence forgets the recent losses, whose cause is known.
+func (l *lossModel) discardEvidence() {
+	l.window = lossWindow{}
+	l.policer.resetScore()
 }

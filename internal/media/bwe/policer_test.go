@@ -1,0 +1,45 @@
+package bwe_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/testbed/scenario"
+)
+
+func TestCollapseBehindPolicerIsFollowedWithinThreeRoundTrips(t *testing.T) {
+	link := scenario.Link{Rate: newSteps(30*bwe.Mbps, 500*bwe.Kbps), Policer: 50 * time.Millisecond, Loss: 0.02}
+	newPredictivePath(link, 2*bwe.Mbps).expectEstimate(t, collapseAt+6*oneWayDelay, 500*bwe.Kbps, 0.6, 1.3)
+}
+
+func TestEstimateRecoversPromptlyFromSpellOfHeavyLoss(t *testing.T) {
+	p := newPredictivePath(scenario.Link{Rate: newSteps(2 * bwe.Mbps)}, 5*bwe.Mbps)
+	p.minBitrate = 600 * bwe.Kbps
+	p.loop.RunFor(collapseAt)
+	p.extraLoss = 0.6
+	p.loop.RunFor(4 * time.Second)
+	p.extraLoss = 0
+	p.expectEstimate(t, collapseAt+7*time.Second, 2*bwe.Mbps, 0.6, 1.1)
+}
+
+func TestHeavyRandomLossIsNotAPolicer(t *testing.T) {
+	for _, loss := range []float64{0.3, 0.45, 0.6} {
+		p := newPredictivePath(scenario.Link{Rate: newSteps(2 * bwe.Mbps)}, bwe.Mbps)
+		p.loop.RunFor(collapseAt)
+		p.extraLoss = loss
+		for elapsed := 3 * time.Second; elapsed <= 10*time.Second; elapsed += time.Second {
+			p.expectEstimate(t, collapseAt+elapsed, 2*bwe.Mbps, 0.3, 1.1)
+		}
+	}
+}
+
+func TestPolicerIsFollowedAfterHeavyRandomLoss(t *testing.T) {
+	link := scenario.Link{Rate: newSteps(30*bwe.Mbps, 30*bwe.Mbps, 400*bwe.Kbps), Policer: 50 * time.Millisecond}
+	p := newPredictivePath(link, 2*bwe.Mbps)
+	p.loop.RunFor(collapseAt)
+	p.extraLoss = 0.4
+	p.loop.RunFor(collapseAt)
+	p.extraLoss = 0
+	p.expectEstimate(t, 2*collapseAt+1500*time.Millisecond, 400*bwe.Kbps, 0.6, 1.3)
+}
