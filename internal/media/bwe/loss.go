@@ -61,8 +61,8 @@ func (l *lossModel) addPacket(result *PacketResult) {
 	}
 	l.window.addPacket(result, interval)
 	l.trial.addPacket(result, interval)
-	// Heavy random loss has as many gaps as a policer.
-	if l.heavyLoss == 0 {
+	// Heavy random loss has as many gaps as a policer, and only a trial tells them apart.
+	if l.runsTrials && l.heavyLoss == 0 {
 		l.policer.addPacket(result, interval, l.getPlausibleLoss(result.SendTime))
 	}
 	l.lastSequence, l.lastSendTime = result.Sequence, result.SendTime
@@ -94,20 +94,27 @@ func (l *lossModel) pollExcess(now eventloop.Time, capacity Bitrate) (delivered 
 	if l.runsTrials && l.trial.capacity == 0 {
 		l.trial = cutTrial{capacity: capacity, before: evidence}
 	}
-	// A policer passes a probe on its burst allowance, so probing backs off while the loss recurs after each probe.
-	// Loss that continues without a probe has another cause, and must not delay the recovery from it.
-	if now.Sub(l.policedUntil) > maxPolicedTime/2 || now < l.policedUntil && now.Sub(l.excessTime) < minPolicedTime {
-		l.policedTime = max(l.policedTime/2, minPolicedTime)
-	} else if now >= l.policedUntil {
-		l.policedTime = min(2*l.policedTime, maxPolicedTime)
-	}
-	// A probe costs a starved link almost nothing, and is its only way to recover.
-	if delivered < starvedCapacity {
-		l.policedTime = minPolicedTime
-	}
+	l.updatePolicedTime(now, delivered)
 	l.excessTime, l.policedUntil = now, now.Add(l.policedTime)
 	l.discardEvidence()
 	return delivered.Scale(1 / (1 - l.background)), true
+}
+
+// updatePolicedTime backs probing off while the loss recurs, because a policer passes a probe on its burst allowance.
+func (l *lossModel) updatePolicedTime(now eventloop.Time, delivered Bitrate) {
+	// A sender that follows a cut at once and loses packets without a probe has another cause of loss.
+	isContinuous := l.runsTrials && now < l.policedUntil
+	switch {
+	case now.Sub(l.policedUntil) > maxPolicedTime/2:
+		l.policedTime = minPolicedTime
+	case l.runsTrials && delivered < starvedCapacity:
+		// A probe costs a starved link almost nothing, and is its only way to recover.
+		l.policedTime = minPolicedTime
+	case isContinuous && now.Sub(l.excessTime) < minPolicedTime:
+		l.policedTime = max(l.policedTime/2, minPolicedTime)
+	case !isContinuous:
+		l.policedTime = min(2*l.policedTime, maxPolicedTime)
+	}
 }
 
 // pollRestoredCapacity returns, once, the capacity before a cut that did not reduce the loss, and otherwise 0.
