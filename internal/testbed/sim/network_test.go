@@ -198,8 +198,29 @@ rooms: [{size: 3, links: a, join: {over: 1s}}], faults: [{at: 4s, target: "sfu:b
 
 func TestPacketLossDropsItsShareOfMediaUntilRecovery(t *testing.T) {
 	t.Parallel()
-	result := buildReport(t, fmt.Sprintf(grayNodeScenario, "action: packet-loss, share: 70%"))
-	checkRange(t, "audio loss", *result.AudioLoss.Mean, 0.03, 0.3)
+	s, err := newSimulation(buildPlan(t, `{duration: 20s, cluster: {sfu_nodes: 1}, links: {a: `+fixedLink+`},
+rooms: [{size: 3, links: a, join: {over: 1s}}],
+faults: [{at: 4s, target: "sfu:busiest", recover_after: 9s, action: packet-loss, share: 70%}]}`), Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	// The clients' transport feedback shows the loss before any repair.
+	var reportedCounts, lostCounts [4]float64
+	for index, at := range []time.Duration{7 * time.Second, 13 * time.Second, 16 * time.Second, 19 * time.Second} {
+		s.scheduler.RunAfter(at, func() {
+			for _, worker := range s.nodes[0].instance.node.GetStatus().Workers {
+				reportedCounts[index] += float64(worker.Forwarding.ReportedPackets)
+				lostCounts[index] += float64(worker.Forwarding.LostPackets)
+			}
+		})
+	}
+	run, err := s.runPlan(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	checkRange(t, "loss in the fault", (lostCounts[1]-lostCounts[0])/(reportedCounts[1]-reportedCounts[0]), 0.65, 0.75)
+	checkRange(t, "loss after the fault", (lostCounts[3]-lostCounts[2])/(reportedCounts[3]-reportedCounts[2]), 0, 0)
+	result := report.Build(run, report.Driver{Name: "sim"})
 	if result.Checks.UnobservedPackets > 0 || result.Violations["decodability"] > 0 {
 		t.Errorf("expected that the checker sees every packet, actual %+v and %v", result.Checks, result.ViolationMessages)
 	}
