@@ -15,7 +15,24 @@ Main stayed the base. A fallback stream became a `tile` with a `parent`, so that
 
 The fallback stream alone gave 4.2%. Sending by deadline to a client without one raised its worst 1% from 8.6 to 14.1%, so two send paths remain.
 
-Not ported yet: policer detection and cut trials, the startup and steady probes, the classification of uplink queues, the allocator's upgrade margins, early join and keyframe prefetch.
+Not ported yet: the classification of uplink queues, the limiter's transit reserve, early join and keyframe prefetch.
+
+## The estimator
+
+Each row adds one change. `sim`, with `peak.yaml --scale 0.15 --duration 90s` on seeds 31 to 34 and `difficult-links.yaml --duration 60s` on 31 and 32. The worst 1% is one or two members of each run, so it is noise at this size.
+
+| Change | Peak: mean stall | Weak links: quality | Policer: quality | Swinging policer: stall / quality |
+|---|---|---|---|---|
+| None | 0.283% | 56.0% | 60% | 0.76% / 45% |
+| Policer detection by gaps, and cut trials | 0.280% | 55.7% | 62% | 0.74% / 46% |
+| Startup probes, and short trains on a steady link | 0.273% | 55.8% | 62% | 0.65% / 46% |
+| Wider hysteresis between layers | 0.269% | 56.8% | 64% | 0.59% / 48% |
+
+Three parts differ from commit a0b6490, because they broke main's tests:
+
+- Its detector took a rise of the random loss to 15% for a policer. That much loss is now plausible, unless the link has just shown a policer.
+- Short trains slowed the start on a link with 8% loss, so only a receiver with the fallback stream gets them.
+- Its shorter backoff restarted a Go camera's layers behind a policer, so uplinks keep main's. They also have no cut trials, and 45% loss in both directions still stalls 47% of the time (was 60%).
 
 ## What the review of the patch found
 

@@ -32,3 +32,25 @@ func TestKeyframeAfterQueuedFirstReportsIsOlderThanFrameBeforeThem(t *testing.T)
 		t.Errorf("a keyframe from %s before the sent frame counts as no older", keyframeAge)
 	}
 }
+
+// No report relates the layers yet, and the upper one's first keyframe has waited behind a slow uplink.
+func TestLateFirstKeyframeOfALayerIsOlderThanTheOtherLayersSecond(t *testing.T) {
+	for _, test := range []struct{ keyframeInterval, lateness time.Duration }{
+		{100 * time.Millisecond, 290 * time.Millisecond}, {330 * time.Millisecond, 400 * time.Millisecond},
+	} {
+		sender, source := &senderClock{}, &track{}
+		lower, upper := &videoStream{}, &videoStream{}
+		for _, stream := range []*videoStream{lower, upper} {
+			stream.clock = streamClock{sender: sender, rate: profile.VideoClockRate}
+		}
+		for _, elapsed := range []time.Duration{0, test.keyframeInterval} {
+			captureTime := clockTestStart.Add(elapsed)
+			timestamp := lower.clock.handlePacket(captureTime, uint32(rtppacket.ConvertToTicks(elapsed, profile.VideoClockRate)))
+			source.layers[0].measureFrame(&frame{stream: lower, timestamp: timestamp, captureTime: captureTime, frameInfo: frameInfo{isKey: true}}, time.Second)
+		}
+		now := clockTestStart.Add(test.lateness)
+		if !(&tile{track: source}).isKeyframeBefore(now, upper, 1, upper.clock.handlePacket(now, 0), source.layers[0].position) {
+			t.Errorf("%+v: the upper layer's first keyframe counts as no older than the lower layer's second", test)
+		}
+	}
+}

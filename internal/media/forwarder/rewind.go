@@ -11,9 +11,11 @@ import (
 // and the keyframe of another layer, which may complete after later frames of the present one.
 const (
 	// captureTolerance is the error of two layers' capture times for one picture, once both have a sender report.
-	// Until then, keyframes within sharedKeyframeSpan of each other are paired in order, and each pair is taken for one picture.
-	captureTolerance   = 12 * time.Millisecond
-	sharedKeyframeSpan = 200 * time.Millisecond
+	// Until then, the layers' keyframes are paired in order, and each pair is taken for one picture. An upper layer's may
+	// seem up to sharedKeyframeSpan older than its partner, or up to maxKeyframeLateness newer, behind a slow uplink.
+	captureTolerance    = 12 * time.Millisecond
+	sharedKeyframeSpan  = 200 * time.Millisecond
+	maxKeyframeLateness = time.Second
 	// keyframeHistoryLength is the number of frames in sharedKeyframeSpan at 30 frames a second.
 	keyframeHistoryLength = 6
 	// These bound how long a tile's frames wait for the keyframe of their next layer, while its packets keep arriving.
@@ -67,7 +69,7 @@ func (t *tile) isKeyframeBefore(now eventloop.Time, stream *videoStream, layer i
 }
 
 // alignKeyframeTime returns the capture time of key on the clock of reference's stream, where no sender reports relate the two.
-// It pairs the first keyframes of both layers within sharedKeyframeSpan. The result is never after the latest keyframe in that span.
+// It pairs the first keyframes of both layers that can be one picture. The result is never after the latest such keyframe.
 func (t *track) alignKeyframeTime(key, reference picturePosition) eventloop.Time {
 	referenceLayer := &t.layers[reference.layer]
 	_, latestTime, isShared := referenceLayer.findKeyframeRange(reference.stream, key.captureTime)
@@ -79,7 +81,7 @@ func (t *track) alignKeyframeTime(key, reference picturePosition) eventloop.Time
 		if previous.stream != key.stream {
 			continue
 		}
-		if previousTime := key.stream.clock.getCaptureTime(previous.timestamp); key.captureTime.Sub(previousTime) < sharedKeyframeSpan {
+		if previousTime := key.stream.clock.getCaptureTime(previous.timestamp); key.captureTime.Sub(previousTime) < maxKeyframeLateness {
 			firstTime = min(firstTime, previousTime)
 		}
 	}
@@ -89,11 +91,12 @@ func (t *track) alignKeyframeTime(key, reference picturePosition) eventloop.Time
 	return latestTime
 }
 
-// findKeyframeRange returns the capture times of the first and last keyframe of stream within sharedKeyframeSpan of captureTime.
+// findKeyframeRange returns the capture times of the first and last keyframe of stream that can be the picture of captureTime.
 func (l *layer) findKeyframeRange(stream *videoStream, captureTime eventloop.Time) (firstTime, lastTime eventloop.Time, isFound bool) {
 	firstTime = eventloop.Never
 	for _, key := range l.keyframePositions {
-		if keyTime := key.getCaptureTime(); key.stream == stream && captureTime.Sub(keyTime).Abs() < sharedKeyframeSpan {
+		keyTime := key.getCaptureTime()
+		if lateness := captureTime.Sub(keyTime); key.stream == stream && lateness > -sharedKeyframeSpan && lateness < maxKeyframeLateness {
 			firstTime, lastTime, isFound = min(firstTime, keyTime), max(lastTime, keyTime), true
 		}
 	}
