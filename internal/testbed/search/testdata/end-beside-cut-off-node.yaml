@@ -1,7 +1,7 @@
 # restrictions: participant 0 (early-0.0, lossy) at 15.816s: after the end that was requested at 10.210s and answered 200 at 15.816s, early-0.1 was sent media that early-0.0 captured at 17.582s
 seed: 208
 duration: 33s
-cluster: {sfu_nodes: 2, zones: 3, node_max_participants: 0, data_bytes_per_second: 4000}
+cluster: {sfu_nodes: 2, zones: 3, node_max_participants: 0}
 links:
   clean: {rtt: [20ms, 80ms], down: {rate: 700kbps}, up: {rate: 500kbps}}
   lossy: {rtt: [60ms, 160ms], jitter: 10ms, loss: [2%, 5%], burst_length: 2, down: {rate: 700kbps}, up: {rate: 500kbps}}

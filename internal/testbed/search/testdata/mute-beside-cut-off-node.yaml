@@ -1,7 +1,7 @@
 # restrictions: participant 0 (early-0.0, clean) at 9.151s: after the mute that was requested at 9.000s and answered 200 at 9.151s, early-0.1 was sent media that early-0.0 captured at 10.824s
 seed: 519
 duration: 33s
-cluster: {sfu_nodes: 4, zones: 2, node_max_participants: 5, data_bytes_per_second: 4000}
+cluster: {sfu_nodes: 4, zones: 2, node_max_participants: 5}
 links:
   clean: {rtt: [20ms, 80ms], down: {rate: 700kbps}, up: {rate: 500kbps}}
   lossy: {rtt: [60ms, 160ms], jitter: 10ms, loss: [2%, 5%], burst_length: 2, down: {rate: 700kbps}, up: {rate: 500kbps}}
