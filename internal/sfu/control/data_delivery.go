@@ -228,14 +228,15 @@ func (l *gatewayLink) handleDataReceipt(receipt *wire.DataReceipt) {
 // sendChangesAfterData sends changes, and puts each member's messages before its leave.
 // The roster never waits for a window, so a client that is far behind gets the leave first.
 func (a *attachment) sendChangesAfterData(changes []roster.Change) {
-	if len(changes) == 0 || !a.data.isStarted {
+	isLeave := func(change roster.Change) bool { return change.Kind == protocol.ChangeLeave }
+	if !a.data.isStarted || !slices.ContainsFunc(changes, isLeave) {
 		a.sendChanges(changes)
 		return
 	}
 	lastIndexes, start := a.room.data.log.FindLastMessages(a.data.sentIndex, wire.AttachmentDataWindow), 0
 	for position := range changes {
 		lastIndex := lastIndexes[changes[position].Record.ID]
-		if changes[position].Kind != protocol.ChangeLeave || lastIndex <= a.data.sentIndex {
+		if !isLeave(changes[position]) || lastIndex <= a.data.sentIndex {
 			continue
 		}
 		a.sendChanges(changes[start:position])

@@ -76,7 +76,7 @@ func (l *Log) loadUnorderedMessages(stored store.Entry) error {
 		if message.Data.Index != l.committedIndex+1 {
 			l.loadRecord(newLossRecord(message.Data.Index-1, message.LastMemberID))
 		}
-		l.loadRecord(record{StoredMessage: message, byteCount: GetSize(&message.Data)})
+		l.loadRecord(newRecord(message))
 	}
 	return err
 }
@@ -92,7 +92,7 @@ func (l *Log) loadEntry(stored store.Entry) error {
 		records = append(records, newPlaceholder(decoded.Summary, decoded.Reference))
 	}
 	for _, message := range decoded.Messages {
-		records = append(records, record{StoredMessage: message, byteCount: GetSize(&message.Data)})
+		records = append(records, newRecord(message))
 	}
 	if len(records) == 0 {
 		return fmt.Errorf("key %q has neither messages nor a summary", stored.Key)

@@ -30,7 +30,7 @@ const (
 	// epochShift places the owner's epoch above the counter in an index, so that indexes rise through a store loss.
 	epochShift = 30
 	// maxScanCount bounds the work of one FindNext.
-	maxScanCount = 64
+	maxScanCount = 32
 	// maxRecipientsPerCall bounds the work of summarizing addressed messages, to about 3 ms.
 	maxRecipientsPerCall = 50_000
 )
@@ -48,9 +48,25 @@ type record struct {
 	summary *summary
 	// reference is set if the payload is outside the store. In a placeholder it means that the payload is awaited.
 	reference *reference
-	byteCount int
+	// sortedRecipients is Data.To in order, which bounds the search for each of a room's members.
+	sortedRecipients []protocol.MemberID
+	byteCount        int
 	// commitTime is on the log's clock.
 	commitTime time.Duration
+}
+
+func newRecord(message roster.StoredMessage) record {
+	recipients := message.Data.To
+	if !slices.IsSorted(recipients) {
+		recipients = slices.Sorted(slices.Values(recipients))
+	}
+	return record{StoredMessage: message, sortedRecipients: recipients, byteCount: GetSize(&message.Data)}
+}
+
+// isFor includes the sender, whose copy is the echo.
+func (r *record) isFor(member protocol.MemberID) bool {
+	_, isNamed := slices.BinarySearch(r.sortedRecipients, member)
+	return member == r.Data.From || member <= r.LastMemberID && (isNamed || len(r.sortedRecipients) == 0)
 }
 
 func (r *record) isAwaited() bool { return r.summary != nil && r.reference != nil }
@@ -122,8 +138,7 @@ func (l *Log) Append(message protocol.Data, lastMemberID protocol.MemberID) {
 	}
 	message.Index = l.nextIndex
 	l.nextIndex++
-	stored := roster.StoredMessage{Data: message, LastMemberID: lastMemberID}
-	l.records = append(l.records, record{StoredMessage: stored, byteCount: GetSize(&message)})
+	l.records = append(l.records, newRecord(roster.StoredMessage{Data: message, LastMemberID: lastMemberID}))
 	l.pendingSequences[message.From] = message.Sequence
 	l.pendingBytes += GetSize(&message)
 }
@@ -204,7 +219,7 @@ func (l *Log) FindNext(member protocol.MemberID, index uint64) Step {
 			return step
 		case record.summary != nil:
 			step.skipSummary(member, record.summary)
-		case !isRecipient(member, &record.StoredMessage):
+		case !record.isFor(member):
 			step.Index = record.Data.Index
 		case !step.IsEmpty():
 			return step
@@ -224,12 +239,6 @@ func (s *Step) skipSummary(member protocol.MemberID, skipped *summary) {
 		s.AcknowledgedSequence = mark.Sequence
 	}
 	s.Index = max(s.Index, skipped.LastIndex)
-}
-
-// isRecipient includes the sender, whose copy is the echo.
-func isRecipient(member protocol.MemberID, message *roster.StoredMessage) bool {
-	data := &message.Data
-	return member == data.From || member <= message.LastMemberID && (len(data.To) == 0 || slices.Contains(data.To, member))
 }
 
 // FindLastMessages returns the index of each sender's last committed message among the first maxBytes after index.

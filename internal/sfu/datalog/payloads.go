@@ -23,9 +23,11 @@ type reference struct {
 func (r *reference) getEpoch() profile.Epoch { return r.Holders[0].Epoch }
 
 func (r *reference) namesProcess(holder roster.Grant) bool {
-	return slices.ContainsFunc(r.Holders, func(named roster.Grant) bool {
-		return named.Address == holder.Address && named.Incarnation == holder.Incarnation
-	})
+	return slices.ContainsFunc(r.Holders, func(named roster.Grant) bool { return isSameProcess(named, holder) })
+}
+
+func isSameProcess(a, b roster.Grant) bool {
+	return a.Address == b.Address && a.Incarnation == b.Incarnation
 }
 
 // getPayload takes the log's owner, which has accepted a record that is still pending.
@@ -119,42 +121,57 @@ type AwaitedPayloads struct {
 func (l *Log) ResolvePayloads(
 	cache *PayloadCache, otherHolders []roster.Grant, lacksPayloads func(roster.Grant) bool,
 ) (awaited AwaitedPayloads, hasChanged bool) {
+	if !slices.ContainsFunc(l.records, func(current record) bool { return current.isAwaited() }) {
+		return awaited, false
+	}
 	resolved := make([]record, 0, len(l.records))
 	for _, current := range l.records {
 		if !current.isAwaited() {
 			resolved = append(resolved, current)
 			continue
 		}
-		missing := wire.PayloadRange{
-			Epoch: current.reference.getEpoch(), FirstIndex: max(current.reference.FirstIndex, l.expired.LastIndex+1), LastIndex: current.Data.Index,
-		}
-		var records []record
-		for ; missing.FirstIndex <= missing.LastIndex; missing.FirstIndex++ {
-			message, isFound := cache.messages[payloadKey{missing.Epoch, missing.FirstIndex}]
-			if !isFound {
-				break
+		records, missing := cache.findRecords(&current, l.expired.LastIndex)
+		if missing != nil {
+			holders := slices.DeleteFunc(slices.Concat(current.reference.Holders, otherHolders), lacksPayloads)
+			if len(holders) > 0 {
+				resolved = append(resolved, current)
+				awaited.addRange(*missing, holders)
+				continue
 			}
-			records = append(records, record{message, nil, current.reference, GetSize(&message.Data), current.commitTime})
-		}
-		holders := slices.DeleteFunc(slices.Concat(current.reference.Holders, otherHolders), lacksPayloads)
-		if isComplete := missing.FirstIndex > missing.LastIndex; !isComplete && len(holders) > 0 {
-			resolved, awaited.Ranges = append(resolved, current), append(awaited.Ranges, missing)
-			for _, holder := range holders {
-				if !slices.Contains(awaited.Holders, holder) {
-					awaited.Holders = append(awaited.Holders, holder)
-				}
-			}
-			continue
-		} else if !isComplete {
 			records = []record{newPlaceholder(current.summary, nil)}
-			records[0].commitTime = current.commitTime
 		}
 		l.retainedBytes -= current.byteCount
 		for position := range records {
+			records[position].commitTime = current.commitTime
 			l.retainedBytes += records[position].byteCount
 		}
 		resolved, hasChanged = append(resolved, records...), true
 	}
 	l.records = resolved
 	return awaited, hasChanged
+}
+
+func (a *AwaitedPayloads) addRange(missing wire.PayloadRange, holders []roster.Grant) {
+	a.Ranges = append(a.Ranges, missing)
+	for _, holder := range holders {
+		if !slices.ContainsFunc(a.Holders, func(listed roster.Grant) bool { return isSameProcess(listed, holder) }) {
+			a.Holders = append(a.Holders, holder)
+		}
+	}
+}
+
+// findRecords returns the messages of placeholder after expiredIndex, or else the range from the first missing one.
+func (c *PayloadCache) findRecords(placeholder *record, expiredIndex uint64) ([]record, *wire.PayloadRange) {
+	var records []record
+	epoch, lastIndex := placeholder.reference.getEpoch(), placeholder.Data.Index
+	for index := max(placeholder.reference.FirstIndex, expiredIndex+1); index <= lastIndex; index++ {
+		message, isFound := c.messages[payloadKey{epoch, index}]
+		if !isFound {
+			return nil, &wire.PayloadRange{Epoch: epoch, FirstIndex: index, LastIndex: lastIndex}
+		}
+		found := newRecord(message)
+		found.reference = placeholder.reference
+		records = append(records, found)
+	}
+	return records, nil
 }
