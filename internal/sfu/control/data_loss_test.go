@@ -26,6 +26,19 @@ func TestOwnerStoresItsMessagesAgainAfterALossOfTheStore(t *testing.T) {
 	checkDataGapCount(t, 0, clients...)
 }
 
+func TestNewMessagesDoNotWaitForTheByteBudgetToStoreALostLog(t *testing.T) {
+	t.Parallel()
+	c, clients, expected := startRoomWithReferences(t, 3)
+	loseStore(c, memstore.New())
+	expected = append(expected, sendNumberedData(c, clients[0], "later ", 1, 8*time.Second)...)
+	checkDataTexts(t, expected, clients[:2]...)
+	killRoomOwner(c)
+	clients[2].IsOffline = false
+	c.Loop.RunFor(5 * time.Second)
+	checkDataTexts(t, expected, clients...)
+	checkDataGapCount(t, 0, clients...)
+}
+
 func TestLossOfTheStoreWithTheOwnerIsReportedIfTheRoomHadMessages(t *testing.T) {
 	t.Parallel()
 	for messageCount := range 2 {

@@ -41,7 +41,7 @@ func (d *nodeData) removeUnusedCaches() {
 		if d.node.getKnownOwner(room).Address != "" {
 			cache.useTime = now
 		}
-		return cache.IsEmpty() || now.Sub(cache.useTime) > cacheLifetime
+		return now.Sub(cache.useTime) > cacheLifetime
 	})
 }
 
@@ -127,6 +127,14 @@ func (r *room) scheduleCopies() {
 	for _, link := range r.standbys {
 		link.scheduleCopy()
 	}
+}
+
+// restartCopies follows the arrival of payloads before the standbys' positions.
+func (r *room) restartCopies() {
+	for _, link := range r.standbys {
+		link.data.sentIndex, link.data.ackedIndex, link.data.restartID = 0, 0, r.node.data.lastMessageID
+	}
+	r.scheduleCopies()
 }
 
 func (l *standbyLink) hasUnsentPayloads() bool {
@@ -225,14 +233,12 @@ type payloadFetch struct {
 // resolvePayloads completes what the node's cache and the holders' answers allow, and returns the rest.
 func (r *room) resolvePayloads() datalog.AwaitedPayloads {
 	n, fetch := r.node, &r.data.fetch
-	awaited, hasChanged := r.data.log.ResolvePayloads(n.data.getCache(r.key.Name), fetch.earlierHolders, func(holder roster.Grant) bool {
+	awaited, hasChanged := r.data.log.ResolvePayloads(fetch.earlierHolders, func(holder roster.Grant) bool {
 		process := registry.Process{Address: holder.Address, Incarnation: holder.Incarnation}
 		return holder.Address == n.self.Address || slices.Contains(fetch.lacking, holder.Address) || n.retirements.IsRetired(process)
 	})
 	if fetch.isComplete = len(awaited.Ranges) == 0; hasChanged {
-		for _, link := range r.standbys {
-			link.data.sentIndex, link.data.ackedIndex, link.data.restartID = 0, 0, n.data.lastMessageID
-		}
+		r.restartCopies()
 		r.node.loop.RunAfter(0, r.sendCommittedData)
 	}
 	return awaited
@@ -274,5 +280,4 @@ func (r *room) handlePayloadReply(address string, reply *wire.PayloadMessage) {
 	if awaited := r.resolvePayloads(); hasNewPayload && !fetch.isComplete {
 		r.sendPayloadRequest(address, awaited)
 	}
-	r.scheduleCopies()
 }

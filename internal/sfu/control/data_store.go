@@ -53,7 +53,7 @@ type dataWrite struct {
 
 // openDataLog follows the claim, which has replaced previous.
 func (r *room) openDataLog(previous roster.Header) {
-	r.data.log = datalog.Open(r.writer.GetHeader(), r.data.inheritedStatus)
+	r.data.log = datalog.Open(r.writer.GetHeader(), r.data.inheritedStatus, r.node.data.getCache(r.key.Name))
 	r.data.fetch.earlierHolders = previous.ListHolders()
 	r.writer.Messages = r
 	page := r.writer.FirstMessagePage
@@ -191,9 +191,12 @@ func (r *room) TakeMessageWrite() *roster.MessageWrite {
 // HandleMessageCommit implements roster.MessageSource.
 func (r *room) HandleMessageCommit() {
 	data, isFirst := &r.data, r.data.log.GetCommittedIndex() == 0
-	data.log.HandleCommit(r.node.loop.Now(), r.node.data.getCache(r.key.Name))
+	hasEarlierCopies := data.log.HandleCommit(r.node.loop.Now())
 	if r.isClosed {
 		return
+	}
+	if hasEarlierCopies {
+		r.restartCopies()
 	}
 	if isFirst {
 		// A copy of the header that shows no message would hide their loss with the store.

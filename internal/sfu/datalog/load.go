@@ -27,10 +27,11 @@ type loader struct {
 
 // Open starts the log of the owner whose claim has committed header. status is from the previous owner, or zero.
 // Until IsLoaded, the caller passes HandlePage the Writer's FirstMessagePage, and then the result of each GetNextRead.
-func Open(header roster.Header, status wire.DataStatus) *Log {
+func Open(header roster.Header, status wire.DataStatus, cache *PayloadCache) *Log {
 	return &Log{
 		room: header.Room, owner: header.Owner, position: header.Messages, pendingSequences: map[protocol.MemberID]uint32{},
 		loader:    &loader{header.Messages.StartOffset, protocol.MemberID(header.Version), status.Clock},
+		cache:     cache,
 		retention: retention{endTime: status.RetentionEndTime},
 	}
 }

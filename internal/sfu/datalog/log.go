@@ -78,6 +78,8 @@ type Log struct {
 	// position is the committed one.
 	position roster.MessagePosition
 	loader   *loader
+	// cache is the node's, and outlives the Log.
+	cache *PayloadCache
 
 	// records is in index order. Those after committedIndex are pending.
 	records []record

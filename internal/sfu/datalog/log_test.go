@@ -44,7 +44,7 @@ func (f *fixture) read(operations ...store.Operation) []store.Entry {
 
 func (f *fixture) claim(status wire.DataStatus) {
 	f.header.Owner = roster.Grant{Address: "owner", Epoch: f.header.Owner.Epoch + 1}
-	f.log = Open(f.header, status)
+	f.log = Open(f.header, status, f.cache)
 	for page := f.read(store.Operation{Key: roster.GetMessageSummaryKey(room)}); !f.log.IsLoaded(); page = nil {
 		if err := f.log.HandlePage(f.now, append(page, f.read(f.log.GetNextRead())...)); err != nil {
 			f.t.Fatal(err)
@@ -81,12 +81,12 @@ func (f *fixture) startWrite(isByReference bool) bool {
 
 func (f *fixture) flush(isByReference bool) {
 	for f.startWrite(isByReference) {
-		f.log.HandleCommit(f.now, f.cache)
+		f.log.HandleCommit(f.now)
 	}
 }
 
 func (f *fixture) resolve(areHoldersRetired bool) AwaitedPayloads {
-	awaited, _ := f.log.ResolvePayloads(f.cache, nil, func(roster.Grant) bool { return areHoldersRetired })
+	awaited, _ := f.log.ResolvePayloads(nil, func(roster.Grant) bool { return areHoldersRetired })
 	return awaited
 }
 
@@ -136,7 +136,7 @@ func TestMessageIsVisibleOnlyAfterItsCommit(t *testing.T) {
 	f.startWrite(false)
 	f.send(1, "b")
 	f.checkReceived(1, "")
-	f.log.HandleCommit(f.now, f.cache)
+	f.log.HandleCommit(f.now)
 	f.checkReceived(1, "a")
 	f.checkReceived(2, "a")
 }
@@ -261,14 +261,15 @@ func TestRandomHistoriesGiveAGapExactlyForMissedMessages(t *testing.T) {
 				f.log.ExpireByAge(f.now)
 				f.flush(false)
 			case 2:
-				if f.claim(f.log.GetStatus(f.now)); random.IntN(2) == 0 {
+				if random.IntN(2) == 0 {
 					f.cache = &PayloadCache{}
 				}
+				f.claim(f.log.GetStatus(f.now))
 				f.resolve(random.IntN(2) == 0)
 			case 3:
 				f.database.Restore(memstore.New())
 				f.log.Rewrite()
-				f.flush(false)
+				f.flush(random.IntN(2) == 0)
 			case 4, 5:
 				member := pickMember()
 				indexes[member] = checkSteps(t, seed, member, indexes[member], f.readAll(member, indexes[member]), committed)

@@ -67,9 +67,6 @@ func (c *PayloadCache) RemoveThrough(prunedIndex uint64) {
 	}
 }
 
-// IsEmpty reports whether the cache has no payload.
-func (c *PayloadCache) IsEmpty() bool { return len(c.messages) == 0 }
-
 // ListPayloads returns one chunk of the payloads that the cache has at the start of each of ranges.
 func (c *PayloadCache) ListPayloads(ranges []wire.PayloadRange) (payloads []wire.Payload) {
 	byteCount := 0
@@ -115,11 +112,11 @@ type AwaitedPayloads struct {
 	Holders []roster.Grant
 }
 
-// ResolvePayloads completes the entries whose payloads cache has. It gives up an entry once lacksPayloads is true of
+// ResolvePayloads completes the entries whose payloads are cached. It gives up an entry once lacksPayloads is true of
 // its holders and of otherHolders. hasChanged means that readers can continue, and that ListCopies may have earlier
 // payloads.
 func (l *Log) ResolvePayloads(
-	cache *PayloadCache, otherHolders []roster.Grant, lacksPayloads func(roster.Grant) bool,
+	otherHolders []roster.Grant, lacksPayloads func(roster.Grant) bool,
 ) (awaited AwaitedPayloads, hasChanged bool) {
 	if !slices.ContainsFunc(l.records, func(current record) bool { return current.isAwaited() }) {
 		return awaited, false
@@ -130,7 +127,7 @@ func (l *Log) ResolvePayloads(
 			resolved = append(resolved, current)
 			continue
 		}
-		records, missing := cache.findRecords(&current, l.expired.LastIndex)
+		records, missing := l.cache.findRecords(&current, l.expired.LastIndex)
 		if missing != nil {
 			holders := slices.DeleteFunc(slices.Concat(current.reference.Holders, otherHolders), lacksPayloads)
 			if len(holders) > 0 {

@@ -8,6 +8,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -51,31 +52,40 @@ func (l *Log) NeedsWrite(now eventloop.Time) bool {
 
 // CanWrite reports whether BuildWrite would make progress within limits.
 func (l *Log) CanWrite(now eventloop.Time, limits Limits) bool {
-	return l.NeedsWrite(now) && (limits.InlineBytes > 0 || l.hasCopied(limits) || l.isPruneDue(now, maxPruneDelay))
+	return l.NeedsWrite(now) && (limits.InlineBytes > 0 || len(l.listReferable(limits)) > 0 || l.isPruneDue(now, maxPruneDelay))
 }
 
 // GetUnstoredBytes returns the size of the messages that wait for a write.
 func (l *Log) GetUnstoredBytes() int {
-	if l.storedIndex < l.committedIndex {
+	if l.isRewriting() {
 		return l.pendingBytes + l.retainedBytes
 	}
 	return l.pendingBytes
 }
 
-// hasCopied reports whether the next entry may be a reference, which needs a standby.
-func (l *Log) hasCopied(limits Limits) bool {
-	copied := l.listBetween(l.storedIndex, min(limits.CopiedIndex, l.copyIndex))
-	return l.storedIndex == l.committedIndex && len(limits.Holders) > 1 && len(copied) > 0
+// isRewriting reports whether the next entry has committed messages that the store has lost.
+func (l *Log) isRewriting() bool { return l.storedIndex < l.committedIndex }
+
+// listReferable returns the records that the next entry may have by reference. Pending ones need a standby. Committed
+// ones do not wait for it, or the pending ones would wait behind the whole log.
+func (l *Log) listReferable(limits Limits) []record {
+	switch {
+	case l.isRewriting():
+		return l.listBetween(l.storedIndex, l.committedIndex)
+	case len(limits.Holders) > 1:
+		return l.listBetween(l.storedIndex, min(limits.CopiedIndex, l.copyIndex))
+	default:
+		return nil
+	}
 }
 
-// countCopied returns the number of records that the next entry may have by reference.
-func (l *Log) countCopied(limits Limits) int {
-	if !l.hasCopied(limits) {
-		return 0
-	}
-	records, recipientCount := l.listBetween(l.storedIndex, min(limits.CopiedIndex, l.copyIndex)), 0
+// countReferable returns how many of records fit one reference.
+func countReferable(records []record) int {
+	recipientCount := 0
 	for position := range records {
-		if recipientCount += len(records[position].Data.To); recipientCount > maxRecipientsPerCall {
+		record := &records[position]
+		recipientCount += len(record.Data.To)
+		if record.summary != nil || record.Data.Index != records[0].Data.Index+uint64(position) || recipientCount > maxRecipientsPerCall {
 			return position
 		}
 	}
@@ -136,7 +146,7 @@ func (l *Log) buildEntry(next *write, limits Limits, isMember func(protocol.Memb
 		return built
 	}
 	built.Messages = encodeMessages(records, limits.InlineBytes)
-	count := max(len(built.Messages), l.countCopied(limits))
+	count := max(len(built.Messages), countReferable(l.listReferable(limits)))
 	if count == 0 {
 		return nil
 	}
@@ -144,8 +154,12 @@ func (l *Log) buildEntry(next *write, limits Limits, isMember func(protocol.Memb
 		return built
 	}
 	next.reference = &reference{Holders: limits.Holders, FirstIndex: records[0].Data.Index}
+	if l.isRewriting() {
+		next.reference.Holders = []roster.Grant{l.owner}
+	}
 	built.Messages, built.Summary, built.Reference = nil, &summary{}, next.reference
 	for position := range count {
+		l.cache.AddPayload(wire.Payload{Epoch: l.owner.Epoch, Message: records[position].StoredMessage})
 		built.Summary.addRecord(&records[position])
 		next.reference.ByteCount += records[position].byteCount
 	}
@@ -165,9 +179,10 @@ func encodeMessages(records []record, maxBytes int) (messages []json.RawMessage)
 	return messages
 }
 
-// HandleCommit takes the commit of the latest BuildWrite. It keeps the payloads that the entry references in cache.
-func (l *Log) HandleCommit(now eventloop.Time, cache *PayloadCache) {
+// HandleCommit takes the commit of the latest BuildWrite. It reports whether ListCopies has earlier payloads now.
+func (l *Log) HandleCommit(now eventloop.Time) (hasEarlierCopies bool) {
 	committed := l.inFlight
+	hasEarlierCopies = l.isRewriting() && committed.reference != nil
 	l.setClock(now, l.getClock(now))
 	if committed.position.EndOffset > l.position.EndOffset {
 		l.retention.entries = append(l.retention.entries, storedEntry{l.position.EndOffset, committed.lastIndex})
@@ -175,19 +190,18 @@ func (l *Log) HandleCommit(now eventloop.Time, cache *PayloadCache) {
 	records := l.listBetween(l.storedIndex, committed.lastIndex)
 	for position := range records {
 		if record := &records[position]; record.summary == nil {
-			if record.reference = committed.reference; record.reference != nil {
-				cache.AddPayload(record.getPayload(l.owner))
-			}
+			record.reference = committed.reference
 		}
 	}
 	l.inFlight, l.position, l.storedIndex = nil, committed.position, committed.lastIndex
 	l.retention.prunedIndex = committed.prunedIndex
-	cache.RemoveThrough(committed.prunedIndex)
+	l.cache.RemoveThrough(committed.prunedIndex)
 	l.commitRecords(now, committed.lastIndex)
 	l.expireBySize(now)
 	if l.retention.mustRewrite {
 		l.Rewrite()
 	}
+	return hasEarlierCopies
 }
 
 // Rewrite makes the next writes store the whole log again, after the store has lost it.
