@@ -1,12 +1,38 @@
 package protocol
 
-import "github.com/goccy/go-json"
+import (
+	"bytes"
+	"slices"
+
+	"github.com/goccy/go-json"
+)
 
 // Encode returns the text of the WebSocket message.
 func (m ServerMessage) Encode() []byte { return encodeMessage(&m) }
 
 // Encode returns the text of the WebSocket message.
 func (m ClientMessage) Encode() []byte { return encodeMessage(&m) }
+
+// EncodeMembers returns a roster for Joined.EncodeWithMembers, so that any number of messages can share it.
+func EncodeMembers(members []Member) []byte { return encodeMessage(members) }
+
+// EncodeWithMembers returns the text of the WebSocket message. members replaces j.Members, unless it is nil.
+func (j Joined) EncodeWithMembers(members []byte) []byte {
+	if members == nil {
+		return ServerMessage{Joined: &j}.Encode()
+	}
+	j.Members = nil
+	text, end := ServerMessage{Joined: &j}.Encode(), []byte("}}")
+	return slices.Concat(bytes.TrimSuffix(text, end), []byte(`,"members":`), members, end)
+}
+
+// Encode returns an element for EncodeRosterMessage.
+func (c RosterChange) Encode() []byte { return encodeMessage(&c) }
+
+// EncodeRosterMessage returns the text of the WebSocket message that has the encoded changes.
+func EncodeRosterMessage(changes [][]byte) []byte {
+	return slices.Concat([]byte(`{"roster":{"changes":[`), bytes.Join(changes, []byte(",")), []byte("]}}"))
+}
 
 // encodeMessage leaves <, > and & as they are. Escaped, each takes six bytes, and
 // markup within MaxDataBytes would exceed MaxMessageBytes. The library encodes

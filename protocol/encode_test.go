@@ -54,3 +54,17 @@ func FuzzDecodeServerMessage(f *testing.F) {
 		}
 	})
 }
+
+func TestSharedEncodingsDecodeAsTheirMessages(t *testing.T) {
+	members := []Member{{ID: 1, Identity: `a"}}`}, {ID: 2, Name: "<b>"}}
+	joined := Joined{Room: "}}", MemberID: 2, Members: members, IsProvisional: true}
+	changes := []RosterChange{{Version: 3, Kind: ChangeJoin, Member: members[0]}, {Version: 4, Kind: ChangeLeave, Member: members[1]}}
+	for text, expected := range map[string]*ServerMessage{
+		string(joined.EncodeWithMembers(EncodeMembers(members))):                        {Joined: &joined},
+		string(EncodeRosterMessage([][]byte{changes[0].Encode(), changes[1].Encode()})): {Roster: &RosterChanges{Changes: changes}},
+	} {
+		if actual, err := DecodeServerMessage([]byte(text)); err != nil || !reflect.DeepEqual(actual, expected) {
+			t.Errorf("%s decodes as %+v with error %v, expected %+v", text, actual, err, expected)
+		}
+	}
+}

@@ -120,6 +120,9 @@ func (g *Gateway) HandleEnvelope(address string, envelope *wire.Envelope) {
 			}
 		}
 	case envelope.Attached != nil:
+		if link, snapshot := g.links.Get(address), envelope.Attached.Snapshot; link != nil && snapshot != nil && snapshot.Members != nil {
+			link.snapshot = *snapshot
+		}
 		if connection := g.attachments[envelope.Attached.AttachmentID]; connection != nil {
 			connection.handleAttached(envelope.Attached)
 		}

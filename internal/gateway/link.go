@@ -55,6 +55,8 @@ type nodeLink struct {
 	restoration     restorationProgress
 	// roomVersions holds the roster versions of the rooms that the node owned at its latest reply.
 	roomVersions map[string]uint64
+	// snapshot is the node's latest, to which its later messages may refer.
+	snapshot wire.Snapshot
 	// supersessions is keyed by room.
 	supersessions sorted.Map[string, supersession]
 	// receipt collects what the next DataReceipt reports.

@@ -1,19 +1,9 @@
 package control
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/protocol"
-)
-
-const (
-	// maxChangesPerMessage keeps a catch-up message near 50 KB.
-	maxChangesPerMessage = 256
-	// maxReplayedChanges take about 20 ms to encode. A client that is further behind gets a snapshot.
-	maxReplayedChanges = 8192
 )
 
 // handleAttach binds a connection to its member, and commits the join first if it is new.
@@ -143,10 +133,10 @@ func (m *member) bindAttachment(a *attachment) {
 	}
 	m.startData()
 	if request.Member.ID == 0 {
-		m.sendJoined(true)
+		m.sendSnapshot()
 		m.clearMaxRosterVersion()
 	} else if !m.sendSnapshotIfBehind() {
-		m.sendJoined(false)
+		a.sendJoined(m.newJoined(), nil)
 		m.sendMissingChanges()
 	}
 	m.resumeSession(request)
@@ -164,65 +154,11 @@ func (m *member) newJoined() protocol.Joined {
 	}
 }
 
-func (m *member) sendJoined(hasSnapshot bool) {
-	r, a, joined := m.room, m.attachment, m.newJoined()
-	if hasSnapshot {
-		joined.IsReset = m.hasOtherHistory(a.rosterVersion)
-		joined.Members, joined.RosterVersion, a.rosterVersion = m.listVisibleMembers(), r.rosterVersion, r.rosterVersion
-	}
-	a.sendJoined(joined)
-}
-
-func (a *attachment) sendJoined(joined protocol.Joined) {
-	state, attached := &a.member.state, &wire.Attached{AttachmentID: a.request.AttachmentID, Joined: joined}
+// sendJoined sends joined, with snapshot as its members unless that is nil.
+func (a *attachment) sendJoined(joined protocol.Joined, snapshot *wire.Snapshot) {
+	state, attached := &a.member.state, &wire.Attached{AttachmentID: a.request.AttachmentID, Joined: joined, Snapshot: snapshot}
 	// That saves a message for each join, and for each member of a room that has been taken over.
 	attached.IsAppliedOptional = !joined.IsProvisional && state.Record.MuteVersions == protocol.SourceVersions{} &&
 		!a.member.mayHaveEarlierToken(a.request.Attempt)
 	a.link.node.send(a.link.address, &wire.Envelope{Attached: attached})
-}
-
-// sendSnapshotIfBehind sends the whole roster if the log does not lead from the client's version to the room's.
-func (m *member) sendSnapshotIfBehind() bool {
-	if m.room.writer == nil {
-		return false
-	}
-	changes, isComplete := m.room.writer.Committed.GetChanges(m.attachment.rosterVersion)
-	needsSnapshot := !isComplete || len(changes) > maxReplayedChanges || m.hasOtherHistory(m.attachment.rosterVersion)
-	if needsSnapshot {
-		m.sendJoined(true)
-	}
-	m.clearMaxRosterVersion()
-	return needsSnapshot
-}
-
-// clearMaxRosterVersion records that the client has this owner's history.
-func (m *member) clearMaxRosterVersion() {
-	if m.state.MaxRosterVersion != 0 {
-		m.state.MaxRosterVersion = 0
-		m.markChanged(true)
-	}
-}
-
-// hasOtherHistory reports whether a client at rosterVersion has seen changes that the loaded roster lacks.
-func (m *member) hasOtherHistory(rosterVersion uint64) bool {
-	r := m.room
-	return r.writer != nil && (rosterVersion > cmp.Or(m.state.MaxRosterVersion, r.rosterVersion) || r.writer.GetHeader().LostVersions.ContainsExclusive(rosterVersion))
-}
-
-// sendMissingChanges sends the committed changes after the attachment's version.
-func (m *member) sendMissingChanges() {
-	a := m.attachment
-	if a == nil || m.room.writer == nil || m.sendSnapshotIfBehind() {
-		return
-	}
-	changes, _ := m.room.writer.Committed.GetChanges(a.rosterVersion)
-	a.sendChangesAfterData(changes)
-}
-
-func (a *attachment) sendChanges(changes []roster.Change) {
-	for chunk := range slices.Chunk(changes, maxChangesPerMessage) {
-		a.rosterVersion = chunk[len(chunk)-1].Version
-		message := protocol.ServerMessage{Roster: &protocol.RosterChanges{Changes: roster.ToProtocol(chunk)}}
-		a.send(message, wire.Cursor{RosterVersion: a.rosterVersion})
-	}
 }

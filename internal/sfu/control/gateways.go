@@ -43,8 +43,10 @@ type gatewayLink struct {
 	isSaturated bool
 	// reportedVersions holds the roster versions that the gateway has been told, by room. It is nil before the first reply.
 	reportedVersions map[string]uint64
-	attachments      sorted.Map[uint64, *attachment]
-	data             gatewayData
+	// snapshotID is that of the roster snapshot which the gateway holds, or 0.
+	snapshotID  uint64
+	attachments sorted.Map[uint64, *attachment]
+	data        gatewayData
 	// The times are on the monitor's running clock.
 	receiveTime, announcementTime eventloop.Time
 }
@@ -65,6 +67,8 @@ type attachment struct {
 	hasProbedStore bool
 	// isConfirmed means that a commit has confirmed its join or resume. Until then its Joined is provisional.
 	isConfirmed bool
+	// awaitsReplay means that it is in the node's replayQueue.
+	awaitsReplay bool
 	// isCancelled means that the client has sent Leave before its join was answered.
 	hasStagedJoin, isCancelled bool
 	data                       attachmentData
@@ -248,7 +252,7 @@ func (r *room) broadcast(members []*member, message protocol.ServerMessage, curs
 	var addresses []string
 	var payload []byte
 	for _, member := range members {
-		if member.attachment == nil || !member.mayReceive(&message) {
+		if a := member.attachment; a == nil || !member.mayReceive(&message) || message.Roster != nil && a.awaitsReplay {
 			continue
 		}
 		if payload == nil {

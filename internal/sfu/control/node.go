@@ -92,6 +92,8 @@ type Node struct {
 	// queriedOwners holds, by room, the owners that the latest step of the scan has asked.
 	queriedOwners map[string]roster.Grant
 	resumeQueue   resumeQueue
+	replays       *replayQueue
+	snapshotCount uint64
 	data          *nodeData
 	// participantCount, reservedCount and hintedCount are the sums over rooms, and replicatedCount is reservedCount for those with a standby.
 	participantCount, reservedCount, hintedCount, replicatedCount int
@@ -151,6 +153,7 @@ func New(config Config) *Node {
 	n.outboundSilence = silenceDetector{node: n}
 	n.pathComparison = pathComparison{node: n}
 	n.restarts, n.starts = newRestartQueue(n), newStartQueue(n)
+	n.replays = newReplayQueue(n.loop)
 	n.workers = newWorkerPool(n)
 	n.peers = &peerSet{node: n, assignedCounts: [wire.MaxStandbys]map[string]int{{}, {}}, cutOffExpiryTimes: map[string]eventloop.Time{}}
 	n.registry = registry.WatchCell(n.store, n.logger, config.Address, n.handleRegistryChange)

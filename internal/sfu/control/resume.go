@@ -129,7 +129,7 @@ func (m *member) confirmAttachment(a *attachment) {
 	}
 	joined := m.newJoined()
 	joined.IsConfirmation = true
-	a.sendJoined(joined)
+	a.sendJoined(joined, nil)
 }
 
 // commitResumes stages the first waiting resumes in one transaction, and calls done after its commit.

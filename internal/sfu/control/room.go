@@ -55,10 +55,11 @@ type room struct {
 	// endVersion is that of the last leave of the latest end of a room above maxAnnouncedEndSize, or 0.
 	endVersion uint64
 
-	resumes     roomResumes
-	claimProbe  claimProbe
-	beaconProof beaconProof
-	sizeLimit   roomSizeLimit
+	encodedRoster encodedRoster
+	resumes       roomResumes
+	claimProbe    claimProbe
+	beaconProof   beaconProof
+	sizeLimit     roomSizeLimit
 	// standbyLossTime is when the latest standby to fail last answered, or 0.
 	standbyLossTime eventloop.Time
 	// isRecovered means that the room was claimed with members and without a replica, and isReclaiming that reclaimClients awaits its write.
@@ -192,6 +193,7 @@ func (r *room) runTick() {
 	for _, member := range r.members.ListValues() {
 		member.runTick()
 	}
+	r.encodedRoster = encodedRoster{}
 	r.dropClosedResumes()
 	r.node.resumeQueue.enqueue(r)
 	r.sendReplication()

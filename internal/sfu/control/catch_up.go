@@ -1,0 +1,127 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/protocol"
+)
+
+const (
+	// maxChangesPerMessage keeps a catch-up message near 50 KB. A client may always miss that many without getting a snapshot.
+	maxChangesPerMessage = 256
+	// A client that has missed more changes than the room has members, or than maxReplayedChanges, gets a snapshot.
+	// That is encoded once and sent once to each gateway, whereas each replay crosses the mesh.
+	maxReplayedChanges = 1024
+)
+
+// encodedRoster caches the JSON of a room's committed roster, from one tick to the next.
+type encodedRoster struct {
+	// snapshot is that of snapshotVersion, or nil.
+	snapshot        *wire.Snapshot
+	snapshotVersion uint64
+	// changes is keyed by version.
+	changes map[uint64][]byte
+}
+
+func (n *Node) newSnapshot(members []protocol.Member) *wire.Snapshot {
+	n.snapshotCount++
+	return &wire.Snapshot{ID: n.self.Incarnation + n.snapshotCount, Members: protocol.EncodeMembers(members)}
+}
+
+func (r *room) encodeSnapshot() *wire.Snapshot {
+	cache := &r.encodedRoster
+	if cache.snapshot == nil || cache.snapshotVersion != r.rosterVersion {
+		cache.snapshot, cache.snapshotVersion = r.node.newSnapshot(r.writer.Committed.ListMembers()), r.rosterVersion
+	}
+	return cache.snapshot
+}
+
+// encodeChanges returns the text of a roster message.
+func (r *room) encodeChanges(changes []roster.Change) []byte {
+	cache, encoded := &r.encodedRoster, make([][]byte, len(changes))
+	if cache.changes == nil {
+		cache.changes = map[uint64][]byte{}
+	}
+	for index := range changes {
+		version := changes[index].Version
+		if encoded[index] = cache.changes[version]; encoded[index] == nil {
+			encoded[index] = roster.ToProtocol(changes[index : index+1])[0].Encode()
+			cache.changes[version] = encoded[index]
+		}
+	}
+	return protocol.EncodeRosterMessage(encoded)
+}
+
+// sendSnapshot sends a Joined with the loaded roster.
+func (m *member) sendSnapshot() {
+	r, a, joined := m.room, m.attachment, m.newJoined()
+	joined.IsReset = m.hasOtherHistory(a.rosterVersion)
+	joined.RosterVersion, a.rosterVersion = r.rosterVersion, r.rosterVersion
+	snapshot := m.encodeVisibleMembers()
+	if snapshot.ID == a.link.snapshotID {
+		snapshot = &wire.Snapshot{ID: snapshot.ID}
+	}
+	a.link.snapshotID = snapshot.ID
+	a.sendJoined(joined, snapshot)
+}
+
+// sendSnapshotIfBehind sends the whole roster if the log does not lead from the client's version to the room's, or costs more.
+func (m *member) sendSnapshotIfBehind() (isSent bool) {
+	if m.room.writer == nil {
+		return false
+	}
+	committed, version := m.room.writer.Committed, m.attachment.rosterVersion
+	changes, isComplete := committed.GetChanges(version)
+	maxCount := min(max(committed.GetMemberCount(), maxChangesPerMessage), maxReplayedChanges)
+	needsSnapshot := !isComplete || len(changes) > maxCount || m.hasOtherHistory(version)
+	if needsSnapshot {
+		m.sendSnapshot()
+	}
+	m.clearMaxRosterVersion()
+	return needsSnapshot
+}
+
+// clearMaxRosterVersion records that the client has this owner's history.
+func (m *member) clearMaxRosterVersion() {
+	if m.state.MaxRosterVersion != 0 {
+		m.state.MaxRosterVersion = 0
+		m.markChanged(true)
+	}
+}
+
+// hasOtherHistory reports whether a client at rosterVersion has seen changes that the loaded roster lacks.
+func (m *member) hasOtherHistory(rosterVersion uint64) bool {
+	r := m.room
+	return r.writer != nil &&
+		(rosterVersion > cmp.Or(m.state.MaxRosterVersion, r.rosterVersion) || r.writer.GetHeader().LostVersions.ContainsExclusive(rosterVersion))
+}
+
+// sendMissingChanges sends the committed changes after the attachment's version, at once or in its turn.
+func (m *member) sendMissingChanges() {
+	a, r := m.attachment, m.room
+	if a != nil && r.writer != nil && !m.sendSnapshotIfBehind() && a.rosterVersion < r.rosterVersion && !a.awaitsReplay {
+		r.node.replays.enqueue(a)
+	}
+}
+
+// replayChanges takes the attachment's turn.
+func (a *attachment) replayChanges() {
+	if !a.isClosed && !a.member.sendSnapshotIfBehind() {
+		changes, _ := a.room.writer.Committed.GetChanges(a.rosterVersion)
+		a.sendChangesAfterData(changes)
+	}
+}
+
+func (a *attachment) sendChanges(changes []roster.Change) {
+	for chunk := range slices.Chunk(changes, maxChangesPerMessage) {
+		a.rosterVersion = chunk[len(chunk)-1].Version
+		if message := (protocol.ServerMessage{Roster: &protocol.RosterChanges{}}); a.member.mayReceive(&message) {
+			payload := a.room.encodeChanges(chunk)
+			a.room.node.replays.chargeBytes(len(payload))
+			a.sendDelivery(&wire.Delivery{Payload: payload, Cursor: wire.Cursor{RosterVersion: a.rosterVersion}})
+		}
+	}
+}
