@@ -1,8 +1,8 @@
 package roster
 
 import (
-	"errors"
 	"slices"
+	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
@@ -10,9 +10,10 @@ import (
 )
 
 const (
-	// LogPageSize changes take about 10 ms to decode, and 700 KB in the store. Larger
-	// pages load a long log sooner, and delay the loop's other work.
+	// LogPageSize changes take about 700 KB in the store. Larger pages load a long log sooner, and delay other transactions.
 	LogPageSize = 2048
+	// decodeStepSize entries take about 2 ms to decode.
+	decodeStepSize = 512
 	// maxPageAttempts bounds the consecutive failures of one page, after which the pages before it are discarded.
 	maxPageAttempts = 5
 )
@@ -76,53 +77,79 @@ func (l *loader) readPage() {
 	})
 }
 
+// decodeInSteps passes the records of entries to next, or fails l. It lets the loop do other work after each decodeStepSize.
+func decodeInSteps[T any](l *loader, entries []store.Entry, next func([]T)) {
+	records := make([]T, 0, len(entries))
+	var runStep func()
+	runStep = func() {
+		step := entries[len(records):min(len(entries), len(records)+decodeStepSize)]
+		decoded, err := schema.DecodeAll[T](step)
+		switch records = append(records, decoded...); {
+		case err != nil:
+			l.done(Copy{}, err)
+		case len(step) == decodeStepSize:
+			l.loop.RunAfter(time.Microsecond, runStep)
+		default:
+			next(records)
+		}
+	}
+	runStep()
+}
+
 func (l *loader) handlePage(entries [][]store.Entry) {
+	decodeInSteps(l, entries[1], func(older []Change) { l.addPage(entries, older) })
+}
+
+// finishLoad takes the entries of the last page.
+func (l *loader) finishLoad(header Header, entries [][]store.Entry) {
+	decodeInSteps(l, entries[3], func(members []Record) {
+		loaded := newCopy(header, members, slices.Concat(l.pages...))
+		decodeInSteps(l, entries[5], func(attempts []Attempts) {
+			removals, err := parseRemovals(entries[4])
+			loaded.Removals, loaded.Attempts = removals, attempts
+			l.done(loaded, err)
+		})
+	})
+}
+
+func (l *loader) addPage(entries [][]store.Entry, older []Change) {
 	start := l.getPageStart()
-	header, olderCount, err := l.addChanges(entries)
+	header, err := l.addChanges(entries, older)
 	switch lost := l.header.LostVersions; {
 	case err != nil:
 		l.done(Copy{}, err)
 		return
 	case start == 0:
-		members, membersErr := schema.DecodeAll[Record](entries[3])
-		removals, removalsErr := parseRemovals(entries[4])
-		loaded := newCopy(header, members, slices.Concat(l.pages...))
-		attempts, attemptsErr := schema.DecodeAll[Attempts](entries[5])
-		loaded.Removals, loaded.Attempts = removals, attempts
-		l.done(loaded, errors.Join(membersErr, removalsErr, attemptsErr))
+		l.finishLoad(header, entries)
 		return
 	case lost.Contains(start):
 		l.firstVersion = lost.After + 1
 	default:
 		// A page is short at the log's start, or if it contains the skipped versions.
-		l.hasReachedLogStart = olderCount < LogPageSize && (lost.Until < start || lost.After >= l.firstVersion-1)
+		l.hasReachedLogStart = len(older) < LogPageSize && (lost.Until < start || lost.After >= l.firstVersion-1)
 		l.firstVersion = start
 	}
 	l.readPage()
 }
 
-func (l *loader) addChanges(entries [][]store.Entry) (header Header, olderCount int, err error) {
+func (l *loader) addChanges(entries [][]store.Entry, older []Change) (header Header, err error) {
 	if header, err = parseHeader(entries[0]); err != nil {
-		return Header{}, 0, err
+		return Header{}, err
 	}
 	if header.IsIncomplete {
-		return Header{}, 0, ErrIncomplete
+		return Header{}, ErrIncomplete
 	}
 	// The first page does not depend on an earlier one.
 	isOtherRoom := len(l.pages) > 0 && header.CreationTime != l.header.CreationTime
 	if isOtherRoom || header.Version < l.lastVersion || l.isExclusive && header.Encoded != l.header.Encoded {
-		return Header{}, 0, ErrConflict
-	}
-	older, err := schema.DecodeAll[Change](entries[1])
-	if err != nil {
-		return Header{}, 0, err
+		return Header{}, ErrConflict
 	}
 	if len(l.pages) == 0 {
 		l.lastBatchSize = countLastBatch(entries[1])
 	}
 	newer, err := schema.DecodeAll[Change](entries[2])
 	l.pages, l.lastVersion = slices.Concat([][]Change{older}, l.pages, [][]Change{newer}), header.Version
-	return header, len(older), err
+	return header, err
 }
 
 // countLastBatch returns the number of entries of log that have the revision of its last one.

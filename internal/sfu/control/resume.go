@@ -21,6 +21,8 @@ const (
 	claimReusePeriod = time.Second
 	// maxResumesPerCommit fit in one transaction beside a few changes, and bound the work that follows it.
 	maxResumesPerCommit = 100
+	// maxResumesPerClaim bounds that work after a claim.
+	maxResumesPerClaim = 500
 )
 
 // roomResumes holds the resumes and repeated joins that await their commit.
@@ -202,13 +204,13 @@ func (r *room) continueResumes() {
 	r.resumes.claimTime = r.node.loop.Now()
 	waiting := r.resumes.waiting
 	r.resumes.waiting = nil
-	for _, resume := range waiting {
+	for index, resume := range waiting {
 		a, m := resume.attachment, resume.member
 		switch refusal := m.checkAttempt(a.request); {
 		case a.isClosed:
 		case refusal != nil:
 			a.refuse(refusal)
-		case r.members.Get(m.state.Record.ID) == m && m.isConfirmedByClaim(a.request):
+		case index < maxResumesPerClaim && r.members.Get(m.state.Record.ID) == m && m.isConfirmedByClaim(a.request):
 			m.confirmAttachment(a)
 		default:
 			r.resumes.waiting = append(r.resumes.waiting, resume)
