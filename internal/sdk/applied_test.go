@@ -37,3 +37,39 @@ func TestMuteThatCrossesAnUpdateIsAcknowledgedOnlyOnceTheSourceIsOff(t *testing.
 	expectEqual(t, "camera", false, f.client.publishing.Camera)
 	expectApplied(f, protocol.Applied{RosterVersion: 2, IsConfirmed: true}, protocol.Applied{RosterVersion: 3, IsConfirmed: true})
 }
+
+func TestProvisionalJoinedIsReportedAndKeepsTheToken(t *testing.T) {
+	f := newJoinedFixture(t)
+	getToken := func() string {
+		f.reconnect()
+		return f.getConnection().sent[0].Resume.ResumeToken
+	}
+	joined := protocol.Joined{MemberID: ownID, ResumeToken: "earlier", RosterVersion: 2, IsProvisional: true}
+	f.reconnect()
+	f.receive(protocol.ServerMessage{Joined: new(joined)})
+	expectApplied(f)
+	expectEqual(t, "token after a provisional Joined", "resume", getToken())
+	f.client.SetSubscription(protocol.Subscription{})
+	f.receive(protocol.ServerMessage{Joined: new(joined)})
+	joined.ResumeToken, joined.IsProvisional, joined.IsConfirmation = "later", false, true
+	f.receive(protocol.ServerMessage{Joined: &joined})
+	expectApplied(f, protocol.Applied{RosterVersion: 2, IsConfirmed: true})
+	subscriptions := getSent(f, func(message *protocol.ClientMessage) *protocol.Subscription { return message.Subscribe })
+	expectEqual(t, "subscription count", 1, len(subscriptions))
+	expectEqual(t, "token after the confirmation", "later", getToken())
+	if actual, expected := getEvents[MembershipChanged](f), []MembershipChanged{{false}, {true}}; !slices.Equal(actual, expected) {
+		t.Fatalf("the events are %v, expected %v", actual, expected)
+	}
+}
+
+func TestStoreOutageIsReportedFromHeartbeatsThatReachTheOwner(t *testing.T) {
+	f := newJoinedFixture(t)
+	for _, heartbeat := range []protocol.Heartbeat{
+		{IsOwnerAlive: true}, {IsOwnerAlive: true, IsStoreDown: true}, {IsOwnerDown: true}, {IsOwnerNew: true, IsStoreDown: true}, {IsOwnerAlive: true},
+	} {
+		f.receive(protocol.ServerMessage{Heartbeat: &heartbeat})
+	}
+	if actual, expected := getEvents[StoreChanged](f), []StoreChanged{{false}, {true}}; !slices.Equal(actual, expected) {
+		t.Fatalf("the events are %v, expected %v", actual, expected)
+	}
+}

@@ -10,10 +10,10 @@ import (
 )
 
 const (
-	// maxChangesPerMessage keeps a catch-up message near 50 KB. A client may always miss that many without getting a snapshot.
+	// maxChangesPerMessage keeps a catch-up message near 50 KB.
 	maxChangesPerMessage = 256
-	// A client that has missed more changes than the room has members, or than maxReplayedChanges, gets a snapshot.
-	// That is encoded once and sent once to each gateway, whereas each replay crosses the mesh.
+	// A client that has missed more than maxReplayedChanges gets a snapshot. That is
+	// encoded once and sent once to each gateway, whereas each replay crosses the mesh.
 	maxReplayedChanges = 1024
 )
 
@@ -73,10 +73,9 @@ func (m *member) sendSnapshotIfBehind() (isSent bool) {
 	if m.room.writer == nil {
 		return false
 	}
-	committed, version := m.room.writer.Committed, m.attachment.rosterVersion
-	changes, isComplete := committed.GetChanges(version)
-	maxCount := min(max(committed.GetMemberCount(), maxChangesPerMessage), maxReplayedChanges)
-	needsSnapshot := !isComplete || len(changes) > maxCount || m.hasOtherHistory(version)
+	version := m.attachment.rosterVersion
+	changes, isComplete := m.room.writer.Committed.GetChanges(version)
+	needsSnapshot := !isComplete || len(changes) > maxReplayedChanges || m.hasOtherHistory(version)
 	if needsSnapshot {
 		m.sendSnapshot()
 	}

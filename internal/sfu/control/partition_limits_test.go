@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
+	"github.com/curvato/steadycall/protocol"
 )
 
 func TestMemberWhoReachesOnlyIsolatedGatewayIsKept(t *testing.T) {
@@ -99,8 +99,8 @@ func TestMemberWhoseOnlyGatewayHasExitedIsKeptThroughARollingRestart(t *testing.
 	checkMemberCount(t, c, 1)
 }
 
-func TestMembersOfACutOffOwnerDoNotTimeOutAfterItsStandbysHaveRestarted(t *testing.T) {
-	expectedfailure.Mark(t, "each side has the same inputs as after a crash of the other, in which one must continue the call and the other time out its members")
+// The store's side has the same inputs as after a crash of the other side, so it must time the members out.
+func TestMembersOfACutOffOwnerKeepTheirMediaAndLearnOfTheirTimeout(t *testing.T) {
 	c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
 	clients := c.StartRoom(room, 2)
 	moveToGateway(c, clients, c.Gateways[0])
@@ -114,6 +114,17 @@ func TestMembersOfACutOffOwnerDoNotTimeOutAfterItsStandbysHaveRestarted(t *testi
 	c.Loop.RunFor(8 * time.Second)
 	checkAllAttached(t, c, 15*time.Second, []*client{startClientAt(c, c.Gateways[1], true, false)})
 	c.Loop.RunFor(40 * time.Second)
+	checkMemberCount(t, c, 1)
+	moveToGateway(c, clients, c.Gateways[0])
 	checkAllAttached(t, c, time.Second, clients)
-	checkMemberCount(t, c, 3)
+	for _, member := range clients {
+		if member.IsConfirmed() || member.GetMediaNode() != owner {
+			t.Fatalf("%s has IsProvisional %t, expected true and media from the cut-off owner", member.Claims.Identity, member.IsProvisional)
+		}
+	}
+	healPartition(c)
+	c.WaitUntil(5*time.Second, "the members are told of their leaves", func() bool { return clients[0].HasLeft && clients[1].HasLeft })
+	if reason := clients[0].Errors[len(clients[0].Errors)-1].LeaveReason; reason != protocol.LeaveTimeout {
+		t.Fatalf("the reason is %q, expected %q", reason, protocol.LeaveTimeout)
+	}
 }

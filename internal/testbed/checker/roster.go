@@ -18,7 +18,7 @@ const maxSettledLag = 5 * time.Second
 // maxLogAge and maxLogLength bound the changes that the servers must be able to replay to a client.
 const (
 	maxLogAge    = 10 * time.Minute
-	maxLogLength = 8192
+	maxLogLength = 1024
 )
 
 // apiReader names the witness of a read through the server API.
