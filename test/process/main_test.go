@@ -2,6 +2,7 @@
 package process
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"os/exec"
@@ -51,7 +52,7 @@ func waitUntil(t *testing.T, description string, condition func() bool) {
 // startCluster fails the test if a process ends by itself, and prints the logs of a failed test.
 func startCluster(t testing.TB, options devcluster.Options) *devcluster.Cluster {
 	t.Helper()
-	options.Executable, options.WorkerCount = executable, 1
+	options.Executable, options.WorkerCount = cmp.Or(options.Executable, executable), 1
 	options.HandleExit = func(process *devcluster.Process, cause error) { t.Errorf("%s ended: %v", process.Name, cause) }
 	cluster, err := devcluster.Start(t.Context(), options)
 	requireNoError(t, err)
