@@ -83,6 +83,8 @@ func (c *messageCheck) collectDeliveries(receiver *Subject) {
 			continue
 		}
 		entry := sent[delivery.Sequence-1]
+		// A sender repeats a message without an echo, which gets a second index if its entry was lost.
+		mayHaveTwoIndexes := entry.EchoAt >= c.lossAt && entry.sender.hasGapBetween(entry.At, entry.EchoAt)
 		switch _, isRepeat := entry.positions[receiver]; {
 		case isRepeat:
 			c.addViolation(receiver, delivery.At, "received %s twice", entry)
@@ -90,14 +92,21 @@ func (c *messageCheck) collectDeliveries(receiver *Subject) {
 			c.addViolation(receiver, delivery.At, "received %s, whose recipients are %v", entry, entry.Recipients)
 		case entry.EchoAt < receiver.Record.History.JoinRequestAt:
 			c.addViolation(receiver, delivery.At, "received %s, which was echoed before the join", entry)
-		case entry.Index != 0 && entry.Index != delivery.Index:
+		case entry.Index != 0 && entry.Index != delivery.Index && !mayHaveTwoIndexes:
 			c.addViolation(receiver, delivery.At, "received %s with index %d", entry, delivery.Index)
 		case delivery.Index <= lastIndex:
 			c.addViolation(receiver, delivery.At, "received %s with index %d, after index %d", entry, delivery.Index, lastIndex)
 		}
-		entry.Index, lastIndex = cmp.Or(entry.Index, delivery.Index), delivery.Index
+		entry.Index, lastIndex = max(entry.Index, delivery.Index), delivery.Index
 		entry.positions[receiver], entry.committedAt = position, min(entry.committedAt, delivery.At)
 	}
+}
+
+// hasGapBetween reports whether s was told of a gap between start and end, or its call ended first.
+func (s *Subject) hasGapBetween(start, end time.Duration) bool {
+	return end == scenario.Forever && !s.isPresentAtEnd || slices.ContainsFunc(s.Record.Deliveries, func(delivery Delivery) bool {
+		return delivery.IsGap && start <= delivery.At && delivery.At <= end
+	})
 }
 
 // checkOrder requires each index to name one message, and the indexes of one sender to follow its sequences.

@@ -194,6 +194,15 @@ func TestDataMessages(t *testing.T) {
 		"gap after two nodes ended within the budget": {func(r *Run) { endNodes(r, 0, "sfu-0", "sfu-1") }, "was told of a gap"},
 		"gap after one node ended beyond the budget":  {func(r *Run) { endNodes(r, 1000, "sfu-0") }, "was told of a gap"},
 		"gap after two nodes ended beyond the budget": {func(r *Run) { endNodes(r, 1000, "sfu-0", "sfu-1") }, ""},
+		"two indexes after a store loss without a gap": {func(r *Run) {
+			r.addStoreLoss()
+			r.Records[2].Deliveries[2].Index = 5
+		}, "with index 5"},
+		"repetition after a gap": {func(r *Run) {
+			r.addStoreLoss()
+			r.Records[0].Deliveries = append(r.Records[0].Deliveries, Delivery{At: 59 * second, IsGap: true})
+			r.Records[0].SentMessages[2].Index, r.Records[2].Deliveries[2].Index = 5, 5
+		}, ""},
 		"gap in another position": {func(r *Run) {
 			r.addStoreLoss()
 			addGap(r, 2)

@@ -50,6 +50,7 @@ func RunToConvergence(ctx context.Context, plan *scenario.Plan, options Options)
 
 func checkRoomState(run *checker.Run, room *scenario.Room, owners, standbys []control.RoomStatus, expectedStandbyCount int) error {
 	expectedCount, absentCount, final := 0, 0, run.FinalRosters[room.Index]
+	_, isDestroyed := run.DestroyedRooms[room.Index]
 	for _, member := range room.Members {
 		history := &run.Records[member.Index].History
 		isRefused := run.Plan.Scenario.Cluster.NodeMaxParticipants > 0 && history.RefusalCount > 0 && history.JoinAckAt == scenario.Forever
@@ -59,7 +60,9 @@ func checkRoomState(run *checker.Run, room *scenario.Room, owners, standbys []co
 			expectedCount++
 		}
 		// A delayed join may commit after its client has given up. That member leaves by timeout, maybe after the run.
-		if member.LeaveAt < run.Plan.Duration && history.JoinAckAt == scenario.Forever &&
+		// So does one whose leave was destroyed with every copy.
+		hasGivenUp := member.LeaveAt < run.Plan.Duration && history.JoinAckAt == scenario.Forever
+		if (hasGivenUp || isDestroyed && (member.LeaveAt < run.Plan.Duration || isEnded)) &&
 			slices.ContainsFunc(final.Members, func(committed protocol.Member) bool { return committed.Identity == member.Identity }) {
 			absentCount++
 		}
