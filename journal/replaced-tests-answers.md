@@ -12,3 +12,5 @@
 | `TestRemovalExpiresWhenEveryClockHasPassedItsExpiry`, `TestExpiredRemovalWithoutAHeaderIsDeleted`, `TestRemovalsCommitBeforeTheirCallbacksAndExpire` | Wall clocks no longer expire anything. | The same checks after a step of the store clock, and `TestRemovalSurvivesProcessesThatAllStartWithClockFarAhead` |
 | `TestCancellationsAreKeptAndBoundedWhileTheExpiryClockIsStopped` | One clock needs one limit, not a second of four times the size. | `...WhileTheStoreClockIsStopped` |
 | Key counts in `TestCancellationsAreLimitedAndExpire`, `TestCancellationIsDeletedAfterAGatewayHasStartedWithASlowClock` and control's `roster_test.go` | The clock is one more key. | Exact counts, one higher |
+| `TestNewOwnerPostsTheLastWriteOfAnOwnerThatRecordsNoProgress`, `TestNewOwnerPostsOnlyTheLastWriteThatAnOwnerWithoutProgressHasNotReplicated`, `TestClaimCountsTheChangesOfTheLastBatch` | They cover a takeover from a 7f5a4ee owner, which posted webhooks without recording its progress. | None; the tests of takeovers from a current owner remain. |
+| `TestStoreSurvivesOutagesDuringAnUpgrade` | Only its flag has changed, to `-release-directory`. | The same |

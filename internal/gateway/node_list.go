@@ -175,7 +175,7 @@ func (g *Gateway) queryCheckedNodes(done func([]NodeSummary, *protocol.Error)) {
 		if node.IsUp {
 			summaries[index].IsFull = node.Load.GetFreeCount() < placement.GetExpectedSize(0, node.Load.Capacity)
 			pendingCount++
-			call := g.startCall(wire.AdminRequest{Action: wire.AdminListTakeovers, NeedsCoverage: true}, func(reply wire.AdminReply) {
+			call := g.startCall(wire.AdminRequest{Action: wire.AdminGetCoverage}, func(reply wire.AdminReply) {
 				summaries[index].Coverage = reply.Coverage
 				finishQuery()
 			})

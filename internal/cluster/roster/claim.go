@@ -43,7 +43,7 @@ func writeClaim(loop *eventloop.Loop, target store.Store, header Header, owner G
 			return
 		}
 		writer := newWriter(loop, target, stored)
-		writer.LoadedBatchSize, writer.FirstMessagePage = roomLoader.lastBatchSize, messagePage
+		writer.FirstMessagePage = messagePage
 		done(writer, nil)
 	}
 	roomLoader.isExclusive = true

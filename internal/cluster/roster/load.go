@@ -33,8 +33,6 @@ type loader struct {
 	firstVersion, lastVersion uint64
 	hasReachedLogStart        bool
 	failureCount              int
-	// lastBatchSize is the number of changes that the first page's last transaction wrote.
-	lastBatchSize int
 }
 
 func newLoader(loop *eventloop.Loop, source store.Store, header Header, done func(Copy, error)) *loader {
@@ -144,18 +142,7 @@ func (l *loader) addChanges(entries [][]store.Entry, older []Change) (header Hea
 	if isOtherRoom || header.Version < l.lastVersion || l.isExclusive && header.Encoded != l.header.Encoded {
 		return Header{}, ErrConflict
 	}
-	if len(l.pages) == 0 {
-		l.lastBatchSize = countLastBatch(entries[1])
-	}
 	newer, err := schema.DecodeAll[Change](entries[2])
 	l.pages, l.lastVersion = slices.Concat([][]Change{older}, l.pages, [][]Change{newer}), header.Version
 	return header, err
-}
-
-// countLastBatch returns the number of entries of log that have the revision of its last one.
-func countLastBatch(log []store.Entry) (count int) {
-	for count < len(log) && log[len(log)-1-count].Revision == log[len(log)-1].Revision {
-		count++
-	}
-	return count
 }

@@ -36,8 +36,6 @@ type Writer struct {
 	HandleLoss func()
 	// Clock dates and expires the Removals. By the default, which has not started, none expires.
 	Clock *storeclock.Reader
-	// LoadedBatchSize is the number of changes in the last transaction that extended the log before the claim.
-	LoadedBatchSize int
 	// FirstMessagePage is what the claim has read of the data log. Messages may be nil.
 	FirstMessagePage []store.Entry
 	Messages         MessageSource

@@ -165,20 +165,3 @@ func TestReplacementCommitsInOneTransaction(t *testing.T) {
 		t.Fatalf("committed version is %d, expected %d", actual, expected)
 	}
 }
-
-func TestClaimCountsTheChangesOfTheLastBatch(t *testing.T) {
-	s := newUnreliableStore(0)
-	writer := s.claimRoom(t)
-	if writer.LoadedBatchSize != 0 {
-		t.Fatalf("LoadedBatchSize of a new room is %d, expected 0", writer.LoadedBatchSize)
-	}
-	for _, batchSize := range []int{3, 1, 2} {
-		for index := range batchSize {
-			writer.StageJoin(newRecord(fmt.Sprint(batchSize, index), "request"))
-		}
-		s.loop.RunFor(10 * time.Millisecond)
-		if writer = s.claimRoom(t); writer.LoadedBatchSize != batchSize {
-			t.Fatalf("LoadedBatchSize is %d, expected %d", writer.LoadedBatchSize, batchSize)
-		}
-	}
-}

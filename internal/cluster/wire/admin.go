@@ -16,7 +16,7 @@ const AdminTimeout = 6 * time.Second
 // AdminAction is the type of an AdminRequest.
 type AdminAction uint8
 
-// The actions. AdminDrain and AdminListTakeovers address a node; the others a room's owner.
+// The actions. AdminDrain, AdminListTakeovers and AdminGetCoverage address a node; the others a room's owner.
 const (
 	AdminMute AdminAction = iota + 1
 	AdminRemove
@@ -24,6 +24,7 @@ const (
 	AdminGetStats
 	AdminDrain
 	AdminListTakeovers
+	AdminGetCoverage
 	// AdminFindJoin fails with ErrorNotFound unless the room has accepted the join with Identity and RequestID.
 	AdminFindJoin
 	// AdminCancelJoin removes the member of the join with Identity and RequestID, if there is one, and refuses its later attempts.
@@ -47,9 +48,6 @@ type AdminRequest struct {
 	RosterVersion uint64
 	// WasEmpty means that the room had no members at RosterVersion.
 	WasEmpty bool
-	// NeedsCoverage asks AdminListTakeovers for the Coverage instead. An older program
-	// then answers at once without it, whereas it would not answer a new action.
-	NeedsCoverage bool
 }
 
 // NewAbsenceError returns the answer to a request whose room or identity had no member at its RosterVersion.

@@ -28,7 +28,7 @@ func (n *Node) handleAdminRequest(address string, request *wire.AdminRequest) {
 	case request.Action == wire.AdminDrain:
 		n.startDrain()
 		reply(wire.AdminReply{})
-	case request.NeedsCoverage:
+	case request.Action == wire.AdminGetCoverage:
 		reply(wire.AdminReply{Coverage: n.measureCoverage()})
 	case request.Action == wire.AdminListTakeovers:
 		reply(wire.AdminReply{Takeovers: slices.Clone(n.takeovers.recent)})

@@ -76,8 +76,6 @@ type outbox struct {
 	// memberCount and isReplacing describe the room after the latest queued change.
 	memberCount int
 	isReplacing bool
-	// supersededVersion is the highest that an earlier owner has replicated since the takeover. Only openOutbox reads it.
-	supersededVersion uint64
 	// stagedVersion is the unreported version of the latest write that writeProgress has caused.
 	stagedVersion            uint64
 	retryDelay               time.Duration
@@ -90,23 +88,16 @@ type queuedEvent struct {
 	queueTime eventloop.Time
 }
 
-// openOutbox queues the events that earlier owners may not have delivered. replicatedVersion is the room's before its claim.
-func (r *room) openOutbox(replicatedVersion uint64) {
+// openOutbox queues the events that earlier owners may not have delivered.
+func (r *room) openOutbox() {
 	writer, o := r.writer, &r.outbox
 	if r.node.config.PostRoomEvent == nil {
 		writer.SetUnreportedVersion(0)
 		return
 	}
-	replicatedVersion = max(replicatedVersion, o.supersededVersion)
 	*o = outbox{room: r, memberCount: writer.Committed.GetMemberCount(), retryDelay: firstRetryDelay}
 	o.postTimer, o.progressTimer = r.node.loop.NewTimer(o.postOldest), r.node.loop.NewTimer(o.writeProgress)
-	reportedVersion := writer.Committed.GetVersion()
-	if r.takeoverTime != 0 {
-		// An older program records no progress. It replicates a version after queuing its events, and drops those of a write that outlasts its term.
-		// Only its last write can, however many it has failed to replicate.
-		reportedVersion = max(min(reportedVersion, replicatedVersion), reportedVersion-uint64(writer.LoadedBatchSize))
-	}
-	firstVersion := cmp.Or(writer.GetUnreportedVersion(), reportedVersion+1)
+	firstVersion := cmp.Or(writer.GetUnreportedVersion(), writer.Committed.GetVersion()+1)
 	writer.SetUnreportedVersion(firstVersion)
 	log := writer.Committed.GetLog()
 	reportedCount := len(log)

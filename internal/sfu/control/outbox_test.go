@@ -141,8 +141,7 @@ func TestDrainRepeatsNoDeliveredEvent(t *testing.T) {
 	}
 }
 
-// startRoomWithoutProgress returns a room whose standby has webhooks, and whose owner stands for an older program. That posts
-// the events of a write when it gets the reply, unless it has yielded the room by then.
+// startRoomWithoutProgress returns a room whose standby has webhooks, and whose owner has none configured.
 func startRoomWithoutProgress(t *testing.T) (c *cluster, owner *process, clients []*client) {
 	c = controltest.New(t, controltest.Options{NodeCount: 1})
 	owner = c.Nodes[0]
@@ -177,32 +176,6 @@ func TestNewOwnerRepeatsNoWriteThatAnOwnerWithoutProgressSawAfterTheHandover(t *
 	if actual := c.ReadRoster(room).Version; actual != version+1 || len(c.Events) != 0 {
 		t.Fatalf("the version is %d with the events %+v, expected %d and none", actual, c.Events, version+1)
 	}
-}
-
-func TestNewOwnerPostsTheLastWriteOfAnOwnerThatRecordsNoProgress(t *testing.T) {
-	c, owner, clients := startRoomWithoutProgress(t)
-	c.AreStoreRepliesLost = true
-	clients[0].Leave()
-	c.WaitUntil(time.Second, "the leave has committed", func() bool { return len(c.ReadRoster(room).Members) == 1 })
-	c.AreStoreRepliesLost = false
-	owner.Kill()
-	c.Loop.RunFor(5 * time.Second)
-	expected := listExpectedEvents(c)
-	checkUniqueEvents(t, c, expected[len(expected)-1:])
-}
-
-func TestNewOwnerPostsOnlyTheLastWriteThatAnOwnerWithoutProgressHasNotReplicated(t *testing.T) {
-	c, owner, clients := startRoomWithoutProgress(t)
-	owner.SetBlockedPeers(c.Nodes[1])
-	version := c.ReadRoster(room).Version
-	for index := range uint64(3) {
-		clients[0].Publish(protocol.Publishing{Screen: index%2 == 0})
-		c.WaitUntil(time.Second, "the update has committed", func() bool { return c.ReadRoster(room).Version > version+index })
-	}
-	owner.Kill()
-	c.Loop.RunFor(10 * time.Second)
-	expected := listExpectedEvents(c)
-	checkUniqueEvents(t, c, expected[len(expected)-1:])
 }
 
 func TestDrainDeliversToSlowReceiverBeforeItMovesTheRoom(t *testing.T) {

@@ -9,10 +9,9 @@ import (
 // installWriter reconciles the room with its committed roster, and runs what waited for that.
 func (r *room) installWriter(previous roster.Header, writer *roster.Writer) {
 	writer.Clock = r.node.clock
-	replicatedVersion := r.rosterVersion
 	r.writer, r.rosterVersion, r.loadedVersion = writer, writer.Committed.GetVersion(), writer.Committed.GetVersion()
 	writer.HandleCommit, writer.HandleFenced, writer.HandleLoss = r.handleCommit, r.yieldOwnership, r.reportLoss
-	r.openOutbox(replicatedVersion)
+	r.openOutbox()
 	r.loadEnforcement()
 	for _, superseded := range previous.ListHolders() {
 		if superseded.Epoch == r.key.Epoch || r.node.getStandbyLink(r.key.Name, superseded.Epoch) != nil {

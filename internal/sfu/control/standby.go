@@ -71,9 +71,6 @@ func (n *Node) handleReplication(address string, message *wire.Replication) {
 	}
 	n.yieldRoom(message.Room, message.Owner)
 	if owner := n.getKnownOwner(message.Room); owner.Epoch > message.Owner.Epoch {
-		if r := n.rooms.Get(message.Room); r != nil {
-			r.outbox.supersededVersion = max(r.outbox.supersededVersion, message.RosterVersion)
-		}
 		n.send(address, &wire.Envelope{Location: &wire.Location{Room: message.Room, Owner: owner}})
 		return
 	}

@@ -37,7 +37,7 @@ type Process struct {
 	BlockedClients []*Client
 	// IsStoreBlocked makes the process's transactions time out without effect.
 	IsStoreBlocked bool
-	// HasNoWebhooks applies from a node's next start. It then records no webhook progress, as an older program does.
+	// HasNoWebhooks applies from a node's next start. It then records no webhook progress.
 	HasNoWebhooks bool
 	// RefusedPeers are the processes whose connections to and from this one fail at once, as through a firewall that rejects them.
 	RefusedPeers []*Process
