@@ -11,19 +11,19 @@ type exitCheck struct {
 	verdict                  wire.Verdict
 }
 
-// isUnreachableFrom reports whether there are gateways, and each has given minVerdict or VerdictClosed on the node at address since startTime.
-func isUnreachableFrom(gateways []*gatewayLink, address string, startTime eventloop.Time, minVerdict wire.Verdict) bool {
+// checkGatewayVerdicts reports whether there are gateways, and each has given minVerdict or VerdictClosed on the node at address since startTime.
+func checkGatewayVerdicts(gateways []*gatewayLink, address string, startTime eventloop.Time, minVerdict wire.Verdict) bool {
 	isUnreachable := len(gateways) > 0
 	for _, link := range gateways {
-		if link.getVerdict(address, startTime) < minVerdict {
+		if link.pollVerdict(address, startTime) < minVerdict {
 			isUnreachable = false
 		}
 	}
 	return isUnreachable
 }
 
-// getVerdict returns the gateway's recent verdict on the node at address from after startTime, or 0, and asks for the next one.
-func (l *gatewayLink) getVerdict(address string, startTime eventloop.Time) wire.Verdict {
+// pollVerdict returns the gateway's recent verdict on the node at address from after startTime, or 0, and asks for the next one.
+func (l *gatewayLink) pollVerdict(address string, startTime eventloop.Time) wire.Verdict {
 	n, check := l.node, l.data.exitChecks[address]
 	now := n.loop.Now()
 	if check.requestTime < startTime || now.Sub(check.requestTime) >= inquiryInterval {

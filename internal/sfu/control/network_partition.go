@@ -19,23 +19,23 @@ const (
 	gatewayDelay = 300 * time.Millisecond
 )
 
-// isConnectedToCluster reports whether the owner's silence cannot be due to a partition around this node.
-func (w *ownerWatch) isConnectedToCluster() bool {
+// checkClusterContact reports whether the owner's silence cannot be due to a partition around this node.
+func (w *ownerWatch) checkClusterContact() bool {
 	now := w.node.loop.Now()
 	if w.doubtTime <= w.peer.AnsweredTime {
 		w.doubtTime, w.proofTime = now, 0
 	}
-	if w.node.monitor.GetRunningTime() < w.node.backoffEndTime || !w.isInMajority() {
+	if w.node.monitor.GetRunningTime() < w.node.backoffEndTime || !w.checkMajority() {
 		return false
 	}
 	w.proofTime = cmp.Or(w.proofTime, now)
 	return w.proofTime.Sub(w.doubtTime) <= maxProofDelay+w.node.monitor.GetMaxRoundTrip() || now.Sub(w.proofTime) >= min(w.proofTime.Sub(w.peer.AnsweredTime), maxBackoffPeriod)
 }
 
-// isInMajority reports whether this node's zone is known not to be cut off from the
+// checkMajority reports whether this node's zone is known not to be cut off from the
 // rest of the cluster. In such a partition the local witnesses have lost the owner
 // too, while its clients have not, and a takeover would split the room.
-func (w *ownerWatch) isInMajority() bool {
+func (w *ownerWatch) checkMajority() bool {
 	n := w.node
 	for _, peer := range n.monitor.ListPeers() {
 		if peer.RoundTrip > 0 && n.getZone(peer.Address) != n.self.Zone && peer.AnsweredTime > w.peer.GetSilenceStart() {

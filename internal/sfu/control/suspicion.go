@@ -137,7 +137,7 @@ func (w *ownerWatch) checkOwner() {
 	}
 	// Two closed connections mean that no process is left to take the rooms from.
 	isDead := peer.IsClosed && w.hasVerdict(wire.VerdictClosed)
-	hasLostClients := w.hasLostClients() && !w.mayHaveLostClientsToPeer()
+	hasLostClients := w.checkClientLoss() && !w.checkPeerTakeover()
 	silence := w.getWitnessedSilence()
 	for _, s := range w.rooms.ListValues() {
 		// These ages include this node's own pauses, during which it may have been replaced.
@@ -149,10 +149,10 @@ func (w *ownerWatch) checkOwner() {
 		}
 		hasRestarted := peer.AnsweredTime > s.openTime && peer.Incarnation != s.owner.Incarnation
 		isCertain, isSilent := isDead || hasRestarted || hasLostClients, silence >= s.getSuspicionTimeout()
-		hasFailed := isCertain || isSilent && (w.isRecent(w.node.clientSilenceTime) || w.isConnectedToCluster())
+		hasFailed := isCertain || isSilent && (w.isRecent(w.node.clientSilenceTime) || w.checkClusterContact())
 		needsProof := (isDead || isSilent) && !hasRestarted && !s.hasMedia()
 		s.isAwaitingProof = needsProof || s.isAwaitingProof && isSuspected
-		isDue := s.isTurnDue(hasFailed && (!needsProof || w.isOwnerExcluded()))
+		isDue := s.advanceTurn(hasFailed && (!needsProof || w.checkOwnerExclusion()))
 		switch {
 		case isDue && (isCertain || s.canReachClients()):
 			s.promote(false)
@@ -163,8 +163,8 @@ func (w *ownerWatch) checkOwner() {
 	}
 }
 
-// isTurnDue reports whether the owner has failed, and the first standby has had its time to take over.
-func (s *standbyRoom) isTurnDue(hasOwnerFailed bool) bool {
+// advanceTurn reports whether the owner has failed, and the first standby has had its time to take over.
+func (s *standbyRoom) advanceTurn(hasOwnerFailed bool) bool {
 	now := s.node.monitor.GetRunningTime()
 	switch {
 	case !hasOwnerFailed:
@@ -205,8 +205,8 @@ func (s *standbyRoom) checkClients() {
 	}
 }
 
-// hasLostClients reports whether the owner still hears no client silenceMargin after they have answered this node.
-func (w *ownerWatch) hasLostClients() bool {
+// checkClientLoss reports whether the owner still hears no client silenceMargin after they have answered this node.
+func (w *ownerWatch) checkClientLoss() bool {
 	peer, now := w.peer, w.node.loop.Now()
 	switch {
 	case !peer.Load.IsMediaSilent || peer.AnsweredTime < w.startTime:

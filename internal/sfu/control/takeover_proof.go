@@ -23,17 +23,17 @@ func (s *standbyRoom) hasMedia() bool {
 		slices.ContainsFunc(s.members.ListValues(), func(state *wire.MemberState) bool { return state.Session.ID != 0 && !hasClientQuit(state) })
 }
 
-// isOwnerExcluded reports whether the store answers this node, no gateway reaches the owner, or this node is in a majority without it.
-func (w *ownerWatch) isOwnerExcluded() bool {
+// checkOwnerExclusion reports whether the store answers this node, no gateway reaches the owner, or this node is in a majority without it.
+func (w *ownerWatch) checkOwnerExclusion() bool {
 	n, contactTime := w.node, w.peer.GetContactTime()
-	return w.reachesStore() || isUnreachableFrom(n.gateways.ListValues(), w.peer.Address, contactTime, wire.VerdictSilent) ||
+	return w.checkStoreContact() || checkGatewayVerdicts(n.gateways.ListValues(), w.peer.Address, contactTime, wire.VerdictSilent) ||
 		n.reachesMajority(n.monitor.ListPeers(), func(peer *liveness.Peer) bool {
 			return peer.AnsweredTime > max(contactTime, w.peer.GetSilenceStart()) && !peer.IsClosed
 		})
 }
 
-// reachesStore reports whether the store has answered during the owner's present silence, and otherwise reads it.
-func (w *ownerWatch) reachesStore() bool {
+// checkStoreContact reports whether the store has answered during the owner's present silence, and otherwise reads it.
+func (w *ownerWatch) checkStoreContact() bool {
 	if w.isRecent(w.storeTime) {
 		return true
 	}
@@ -55,9 +55,9 @@ func (w *ownerWatch) readStore() {
 	})
 }
 
-// mayHaveLostClientsToPeer reports whether the owner's clients may have followed another standby, beyond a partition that
+// checkPeerTakeover reports whether the owner's clients may have followed another standby, beyond a partition that
 // has this node on the owner's side. They answer this node too, and would follow it away from the store.
-func (w *ownerWatch) mayHaveLostClientsToPeer() bool {
+func (w *ownerWatch) checkPeerTakeover() bool {
 	n := w.node
 	hasLostGateway := slices.ContainsFunc(n.gateways.ListValues(), func(link *gatewayLink) bool {
 		silence := n.monitor.GetRunningTime().Sub(link.receiveTime)
@@ -81,12 +81,12 @@ func (s *standbyRoom) keepExpiredGrant() bool {
 	if n.storePath.failureStartTime != 0 {
 		s.storeReturnTime = 0
 	}
-	if s.isReadingHeader || !w.reachesStore() {
+	if s.isReadingHeader || !w.checkStoreContact() {
 		return true
 	}
 	now := n.monitor.GetRunningTime()
 	s.storeReturnTime = cmp.Or(s.storeReturnTime, now)
-	if !s.isTurnDue(now.Sub(s.storeReturnTime) >= reconnectionTimeout && !w.isRecent(w.verdictTimes[wire.VerdictAlive])) {
+	if !s.advanceTurn(now.Sub(s.storeReturnTime) >= reconnectionTimeout && !w.isRecent(w.verdictTimes[wire.VerdictAlive])) {
 		return true
 	}
 	s.isReadingHeader = true
