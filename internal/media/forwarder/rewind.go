@@ -53,6 +53,10 @@ func (p picturePosition) getCaptureTime() eventloop.Time {
 
 // isAfterCached reports whether the position is later than the cached frame f.
 func (p picturePosition) isAfterCached(f *frame) bool {
+	// Timestamps are exact, while a report that has waited out an outage can move capture times by seconds.
+	if p.stream == f.stream {
+		return p.timestamp > f.timestamp
+	}
 	return p.getCaptureTime().Sub(f.getPosition().getCaptureTime()) > captureTolerance
 }
 
