@@ -6,13 +6,17 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/wire"
 )
 
-// witnessCount is the number that are asked among the gateways, the peers in the zones of the two nodes, and the other peers.
-const witnessCount = 2
+const (
+	// witnessCount is the number that are asked among the peers in the zones of the two nodes, and among the other peers.
+	witnessCount = 2
+	// gatewayWitnessCount covers a gateway in each of three zones. Without the nearest, a verdict can take a distant round trip.
+	gatewayWitnessCount = 4
+)
 
 // askWitnesses asks a few gateways and peers, chosen at random among those that answer.
 //
 // A witness without a connection to the owner must dial it, and those handshakes can turn a short pause into a
-// takeover. So with enough gateways it asks more of those, and among the peers it prefers the owner's other standbys.
+// takeover. So with enough gateways, it prefers the owner's other standbys among the peers.
 func (w *ownerWatch) askWitnesses() {
 	n := w.node
 	w.inquiryTime = n.loop.Now()
@@ -31,9 +35,8 @@ func (w *ownerWatch) askWitnesses() {
 			thirdZonePeers = append(thirdZonePeers, peer.Address)
 		}
 	}
-	gatewayCount := witnessCount
-	if len(gateways) >= 2*witnessCount {
-		gatewayCount, nearPeers = 2*witnessCount, w.selectStandbys(nearPeers)
+	if len(gateways) >= gatewayWitnessCount {
+		nearPeers = w.selectStandbys(nearPeers)
 		if standbys := w.selectStandbys(thirdZonePeers); len(standbys) > 0 {
 			thirdZonePeers = standbys
 		}
@@ -48,7 +51,7 @@ func (w *ownerWatch) askWitnesses() {
 			}
 		}
 	}
-	askRandom(gateways, gatewayCount)
+	askRandom(gateways, gatewayWitnessCount)
 	askRandom(nearPeers, witnessCount)
 	askRandom(thirdZonePeers, witnessCount)
 	w.probeFirstStandbys()
