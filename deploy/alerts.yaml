@@ -24,6 +24,12 @@ groups:
         expr: max(steadycall_store_reachable) == 0 or max(steadycall_store_reachable and steadycall_sfu_draining) == 0
         for: 30s
         labels: {severity: critical}
+      - alert: SteadycallGenerationWaiting
+        expr: max(steadycall_generation_waiting) == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: The store has lost data, and all joins wait. `steadycall admin generation` names the missing nodes.
       - alert: SteadycallStoreUnreachable
         expr: steadycall_store_reachable == 0 and on () max(steadycall_store_reachable) == 1
         for: 2m

@@ -30,6 +30,8 @@ store:
   # Every member: three or five. The list must be the same on all members.
   endpoints: [10.0.0.11:7870, 10.0.0.12:7870, 10.0.0.13:7870]
   data_directory: /var/lib/steadycall
+  # Set this on gateways and nodes once the cluster has run. An empty store is then a loss, and never a first installation.
+  # expects_data: false
   # A member also uses the next two ports, for its peers.
   # listen: ":7870"
   # This member's entry in endpoints.

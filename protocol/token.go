@@ -79,8 +79,8 @@ type ResumeClaims struct {
 	// RequestID is that of the Join that created the member.
 	RequestID string `json:"request"`
 	Rights    Rights `json:"rights"`
-	// OwnerHash identifies the node that served the member. It may hold the roster if the store does not.
-	OwnerHash uint64 `json:"owner,omitempty,string"`
+	// Generation is that of the Joined which carried the token. It is empty in a token of an earlier release.
+	Generation string `json:"generation,omitempty"`
 	// Attempt is that of the connection whose confirmed Joined has carried the token.
 	Attempt uint32 `json:"attempt,omitempty"`
 }

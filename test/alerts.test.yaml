@@ -47,6 +47,16 @@ tests:
         eval_time: 20m
         exp_samples:
           - {labels: '{alertname="SteadycallLostNodeNotRetired",node="sfu-1"}', value: 1}
+  - name: waiting generation
+    interval: 1m
+    input_series:
+      - {series: 'steadycall_generation_waiting{instance="a"}', values: 0x10 1x10}
+      - {series: 'steadycall_generation_waiting{instance="b"}', values: 0x20}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="SteadycallGenerationWaiting"}', value: 1}
   - name: external etcd
     interval: 1m
     input_series:

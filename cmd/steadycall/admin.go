@@ -42,6 +42,9 @@ func newAdminCommand() *cobra.Command {
 		newOperationCommand("end ROOM", "Remove every member of a room", admin.WriteConfirmation[wire.Enforcement]),
 		newOperationCommand("drain NODE", "Move a node's calls to other nodes; it takes no new ones until it restarts", admin.WriteConfirmation[struct{}]),
 		newRetireCommand(),
+		newOperationCommand("generation", "Show the store's generation, and the nodes that are lost or awaited", admin.WriteGeneration),
+		newOperationCommand("open-generation", "Assert that every node which has not reported since a loss of the store has ended", admin.WriteGeneration),
+		newOperationCommand("accept-earlier-tokens", "Accept access tokens from before the latest loss of the store, revoked ones included", admin.WriteGeneration),
 	)
 	return command
 }

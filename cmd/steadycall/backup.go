@@ -43,16 +43,14 @@ func newBackupCommand() *cobra.Command {
 }
 
 func newRestoreCommand() *cobra.Command {
-	var command *cobra.Command
-	command = newStoreFileCommand("restore FILE", "Load a backup into an empty store, before the other roles start", "Restored", func(execute backup.Executor, path string) (int, error) {
+	return newStoreFileCommand("restore FILE", "Load a backup into an empty store, before the other roles start", "Restored", func(execute backup.Executor, path string) (int, error) {
 		file, err := os.Open(path)
 		if err != nil {
 			return 0, err
 		}
 		defer file.Close()
-		return backup.Restore(execute, file, &backup.History{BackupPath: path, HandleWarning: func(err error) { command.PrintErrln("Warning:", err) }})
+		return backup.Restore(execute, file)
 	})
-	return command
 }
 
 func newStoreFileCommand(usage, summary, pastVerb string, copyKeys func(execute backup.Executor, path string) (keyCount int, err error)) *cobra.Command {

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -48,7 +47,7 @@ func (g *Gateway) scanRooms(done func([]RoomSummary, *protocol.Error)) {
 		}
 	}, func(err error) {
 		if err != nil {
-			done(nil, newUnavailable("read rooms: "+err.Error()))
+			done(nil, g.newStoreError("read rooms", err))
 			return
 		}
 		slices.SortFunc(summaries, func(a, b RoomSummary) int { return strings.Compare(a.Name, b.Name) })
@@ -156,14 +155,11 @@ func (g *Gateway) callForRoom(request wire.AdminRequest, done func(wire.AdminRep
 func (g *Gateway) readHeader(room string, done func(roster.Header, *protocol.Error)) {
 	g.runAfterStatusExchange(func() {
 		roster.ReadHeader(g.store, room, func(header roster.Header, err error) {
-			switch {
-			case err == nil && header.IsIncomplete:
+			if err == nil && header.IsIncomplete {
 				err = roster.ErrIncomplete
-			case err == nil && g.mayLackRoom(room, header.Version, header.MemberCount):
-				err = errors.New(awaitedCopyMessage)
 			}
 			if err != nil {
-				done(header, newUnavailable(fmt.Sprintf("read room %q: %v", room, err)))
+				done(header, g.newStoreError(fmt.Sprintf("read room %q", room), err))
 				return
 			}
 			done(header, nil)

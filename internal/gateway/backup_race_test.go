@@ -39,7 +39,7 @@ func TestBackupThatOverlapsWipeIsCompleteOrFails(t *testing.T) {
 					}
 					result := c.Database.Apply(transaction)
 					if transactionIndex == wipeIndex {
-						c.Database.Apply(store.Transaction{Then: []store.Operation{written, schema.NewPut(schema.RestorationKey, 1)}})
+						c.Database.Apply(store.Transaction{Then: []store.Operation{written, schema.NewPut(schema.WaitingGenerationKey, 1)}})
 					}
 					transactionIndex++
 					return result, nil
@@ -48,7 +48,7 @@ func TestBackupThatOverlapsWipeIsCompleteOrFails(t *testing.T) {
 					return
 				}
 				restored := memstore.New()
-				_, restoreErr := backup.Restore(func(transaction store.Transaction) (store.Result, error) { return restored.Apply(transaction), nil }, &file, nil)
+				_, restoreErr := backup.Restore(func(transaction store.Transaction) (store.Result, error) { return restored.Apply(transaction), nil }, &file)
 				committed, parseErr := roster.ParseCommitted(restored.Apply(roster.NewReadTransaction("late")))
 				if err = errors.Join(err, restoreErr, parseErr); err != nil || len(committed.Members) != 1 {
 					t.Errorf("wipe %s before transaction %d: the backup has %d members and error %v, expected 1 member", wipeAge, wipeIndex, len(committed.Members), err)

@@ -30,7 +30,7 @@ func readBackupVersion(t *testing.T, c *controltest.Cluster) (uint64, error) {
 		return 0, err
 	}
 	restored := memstore.New()
-	if _, err := backup.Restore(func(transaction store.Transaction) (store.Result, error) { return restored.Apply(transaction), nil }, &file, nil); err != nil {
+	if _, err := backup.Restore(func(transaction store.Transaction) (store.Result, error) { return restored.Apply(transaction), nil }, &file); err != nil {
 		t.Fatal(err)
 	}
 	committed, err := roster.ParseCommitted(restored.Apply(roster.NewReadTransaction("call")))
@@ -95,7 +95,7 @@ func TestBackupOfRestoredStoreNeedsNoConfirmation(t *testing.T) {
 		execute := func(transaction store.Transaction) (store.Result, error) { return c.Database.Apply(transaction), nil }
 		_, saveErr := backup.Save(execute, &file)
 		c.Database.Restore(memstore.New())
-		_, restoreErr := backup.Restore(execute, &file, nil)
+		_, restoreErr := backup.Restore(execute, &file)
 		if version, err := readBackupVersion(t, c); errors.Join(saveErr, restoreErr, err) != nil || version != 1 {
 			t.Fatalf("backup has version %d and error %v, expected version 1", version, errors.Join(saveErr, restoreErr, err))
 		}
@@ -111,14 +111,12 @@ func TestBackupNamesTheNodesThatItAwaits(t *testing.T) {
 			c.Loop.RunFor(3 * time.Second)
 		}
 		c.Database.Restore(memstore.New())
-		addresses := c.Nodes[0].Address + ", " + c.Nodes[1].Address + ", " + c.Nodes[2].Address
-		for _, expectedCause := range []string{"the nodes are writing back", "the nodes at " + addresses, "in at most 9 min"} {
-			if _, err := readBackupVersion(t, c); !errors.Is(err, backup.ErrUnconfirmed) || !strings.Contains(err.Error(), expectedCause) {
-				t.Fatalf("backup has error %v, expected the cause %q", err, expectedCause)
+		for _, node := range c.Nodes[:3] {
+			if _, err := readBackupVersion(t, c); !errors.Is(err, backup.ErrUnconfirmed) || !strings.Contains(err.Error(), node.Address) {
+				t.Fatalf("backup has error %v, expected it to name %s", err, node.Address)
 			}
-			c.Loop.RunFor(25 * time.Second)
+			c.RetireNodes(node)
 		}
-		c.Nodes[0].Restart()
 		if version, err := readBackupVersion(t, c); err != nil || version != 1 {
 			t.Fatalf("backup has version %d and error %v, expected version 1", version, err)
 		}

@@ -156,8 +156,10 @@ func TestCancellationInAnEmptyRoomSurvivesLossOfItsOwnerAndTheStore(t *testing.T
 	join := newJoin(c, "ada", "cancelled")
 	checkFirstErrorCode(t, c, newCancellation(join), protocol.ErrorLeft)
 	c.Loop.RunFor(time.Second)
-	c.ListOwners(room)[0].Kill()
+	owner := c.ListOwners(room)[0]
+	owner.Kill()
 	c.Database.Restore(memstore.New())
+	c.RetireNodes(owner)
 	c.Loop.RunFor(15 * time.Second)
 	checkFirstErrorCode(t, c, join, protocol.ErrorLeft)
 }

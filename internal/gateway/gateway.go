@@ -8,9 +8,9 @@ import (
 	"maps"
 	"math/rand/v2"
 
+	"github.com/curvato/steadycall/internal/cluster/generation"
 	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/registry"
-	"github.com/curvato/steadycall/internal/cluster/restoration"
 	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/storeclock"
@@ -20,7 +20,7 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-// Config configures a Gateway. Every field is required.
+// Config configures a Gateway. Every field but ExpectsData is required.
 type Config struct {
 	Loop    *eventloop.Loop
 	Network wire.Network
@@ -31,6 +31,8 @@ type Config struct {
 	Keyring *protocol.Keyring
 	// MaxConnections is the number of members' connections at which joins are refused.
 	MaxConnections int
+	// ExpectsData makes an empty store a loss, and never a first installation.
+	ExpectsData bool
 }
 
 // Gateway is one gateway process. All its methods run on Config.Loop.
@@ -38,7 +40,7 @@ type Gateway struct {
 	config   Config
 	loop     *eventloop.Loop
 	monitor  *liveness.Monitor
-	store    *restoration.Guard
+	store    *generation.Guard
 	registry *registry.View
 	links    sorted.Map[string, *nodeLink]
 	// knownNodes holds, by address, the nodes that are or recently were registered.
@@ -71,19 +73,13 @@ type Gateway struct {
 	directoryTime, replyTime eventloop.Time
 	// lookupFailureTime is when a node last could not use the store for a Locate.
 	lookupFailureTime eventloop.Time
-	// statusRequestTime is when the latest heartbeat that a node has answered was sent,
-	// and announcementTime when the nodes were last told of a restoration of the store.
-	statusRequestTime, announcementTime eventloop.Time
-	startTime, firstReplyTime           eventloop.Time
-	silenceTimer                        *eventloop.Timer
-	errorCounts                         map[protocol.ErrorCode]uint64
-	// unreportedAddresses names the nodes that may have copies which they have not written back since the latest loss of the store.
-	unreportedAddresses []string
+	// statusRequestTime is when the latest heartbeat that a node has answered was sent.
+	statusRequestTime         eventloop.Time
+	startTime, firstReplyTime eventloop.Time
+	silenceTimer              *eventloop.Timer
+	errorCounts               map[protocol.ErrorCode]uint64
 	// roomOwners holds, by room, the link that has it in roomVersions.
-	roomOwners   map[string]*nodeLink
-	awaitedRooms sorted.Map[string, *awaitedRoom]
-	// awaitedAnnouncementTime is when, on the monitor's running clock, the nodes were last told of awaitedRooms.
-	awaitedAnnouncementTime eventloop.Time
+	roomOwners map[string]*nodeLink
 }
 
 // New starts a Gateway.
@@ -160,7 +156,6 @@ func (g *Gateway) HandleDisconnect(address string) {
 	link := g.links.Get(address)
 	if link != nil {
 		link.resetID()
-		link.restoration.handleDisconnect(g.monitor.GetRunningTime())
 	}
 	g.monitor.HandleDisconnect(address)
 	if link != nil {
@@ -178,6 +173,8 @@ type Status struct {
 	// NodeCount counts the forwarding nodes that answer and are not draining.
 	NodeCount       int
 	ConnectionCount int
+	// GenerationWait is empty unless joins wait after a loss of the store.
+	GenerationWait string `json:",omitempty"`
 	// LostNodes are those that do not answer and are not retired.
 	LostNodes []NodeIdentity
 	// ErrorCounts counts the errors that the gateway itself has sent to clients, and the owners' refusals for capacity.
@@ -187,6 +184,7 @@ type Status struct {
 // GetStatus returns a snapshot.
 func (g *Gateway) GetStatus() Status {
 	status := Status{ConnectionCount: g.connectionCount, ErrorCounts: maps.Clone(g.errorCounts), LostNodes: g.listUnretiredLostNodes()}
+	status.GenerationWait = g.store.DescribeWait()
 	for _, link := range g.linkList {
 		if link.acceptsRooms() {
 			status.NodeCount++

@@ -1,15 +1,10 @@
 package gateway
 
 import (
-	"maps"
-	"slices"
-
-	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
-	"github.com/curvato/steadycall/protocol"
 )
 
-// handleRoomVersions records which rooms the node owns. If the store is lost while the node is unreachable, nothing else may tell of them.
+// handleRoomVersions records which rooms the node owns. If it fails while the store is down, nothing else tells of them.
 func (l *nodeLink) handleRoomVersions(report wire.RoomVersions) {
 	g := l.gateway
 	if report.IsComplete {
@@ -37,11 +32,4 @@ func (l *nodeLink) forgetRooms() {
 		delete(l.gateway.roomOwners, name)
 	}
 	clear(l.roomVersions)
-}
-
-// awaitHeldRooms awaits the rooms of a node that has not reported since a loss of the store, and that no other node has taken over.
-func (l *nodeLink) awaitHeldRooms() {
-	for _, name := range slices.Sorted(maps.Keys(l.roomVersions)) {
-		l.gateway.awaitRoom(name, roster.Evidence{MemberID: protocol.MemberID(l.roomVersions[name])})
-	}
 }

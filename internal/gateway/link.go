@@ -7,7 +7,6 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/placement"
 	"github.com/curvato/steadycall/internal/cluster/registry"
-	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/wire"
@@ -36,7 +35,6 @@ const (
 type nodeLink struct {
 	gateway     *Gateway
 	peer        *liveness.Peer
-	addressHash uint64
 	incarnation uint64
 	routes      sorted.Map[string, *route]
 	// isDown is the state that routes were last told.
@@ -52,7 +50,6 @@ type nodeLink struct {
 	// pendingCount is the participants sent to the node that its Load does not show yet.
 	pendingCount    int
 	unregisterCount int
-	restoration     restorationProgress
 	// roomVersions holds the roster versions of the rooms that the node owned at its latest reply.
 	roomVersions map[string]uint64
 	// snapshot is the node's latest, to which its later messages may refer.
@@ -68,7 +65,7 @@ type nodeLink struct {
 func (g *Gateway) openLink(address string) *nodeLink {
 	link := g.links.Get(address)
 	if link == nil {
-		link = &nodeLink{gateway: g, addressHash: schema.HashAddress(address), peer: g.monitor.Watch(address, heartbeatInterval, g.allocateID())}
+		link = &nodeLink{gateway: g, peer: g.monitor.Watch(address, heartbeatInterval, g.allocateID())}
 		link.roomVersions = map[string]uint64{}
 		g.links.Put(address, link)
 		g.linkList = g.links.ListValues()
@@ -104,11 +101,9 @@ func (g *Gateway) checkLinks() {
 	g.checkIsolation()
 	g.sendAlerts()
 	g.allocateDataBudget()
-	g.advanceRestoration()
-	g.checkAwaitedRooms()
 	for _, link := range g.linkList {
 		link.updateState()
-		if link.isDown && !g.store.IsRestoring() && !slices.Contains(g.unreportedAddresses, link.peer.Address) {
+		if link.isDown && !g.store.IsRecovering() {
 			link.removeIfDead()
 		}
 	}
@@ -138,15 +133,15 @@ func (l *nodeLink) send(envelope *wire.Envelope) {
 }
 
 func (l *nodeLink) handleReply(reply *wire.HeartbeatReply) {
+	l.handleStoreStatus(reply)
 	hasRestarted := l.incarnation != 0 && l.incarnation != reply.Incarnation
 	if reply.BrokenLinkID == l.peer.LinkID || hasRestarted {
 		l.resetID()
 	}
 	l.incarnation, l.pendingCount, l.unregisterCount = reply.Incarnation, 0, 0
-	l.handleRoomVersions(reply.RoomVersions)
 	l.dataDemand = reply.DataDemand
+	l.handleRoomVersions(reply.RoomVersions)
 	l.scheduleSlot(reply)
-	l.handleStoreStatus(reply)
 	hasBeenReset := l.hasBeenReset
 	if hasBeenReset {
 		l.hasBeenReset, l.isDown = false, true

@@ -113,13 +113,16 @@ func (g *Gateway) CheckNodeList() *protocol.Error {
 	if g.registryReadTime == 0 {
 		return newUnavailable("this gateway has not read the list of nodes from the store yet")
 	}
-	if g.store.IsRestoring() || g.isAwaitingRegistrations() {
+	if g.store.IsRecovering() {
+		return newUnavailable(g.store.DescribeWait())
+	}
+	if g.isAwaitingRegistrations() {
 		return newUnavailable("the list of nodes may be incomplete, because a node may still have to register in the store")
 	}
 	return nil
 }
 
-// isAwaitingRegistrations reports whether the first read of the registry is less than restorationTimeout
+// isAwaitingRegistrations reports whether the first read of the registry is less than startupPeriod
 // old and may have followed a loss of the store: no node has answered, or one answers without a known record.
 func (g *Gateway) isAwaitingRegistrations() bool {
 	isUnknown := func(link *nodeLink) bool {
@@ -127,7 +130,7 @@ func (g *Gateway) isAwaitingRegistrations() bool {
 		isDrained := link.peer.Load.IsDraining && link.peer.Load.ParticipantCount == 0
 		return link.peer.IsUp(nodeTimeout) && !isDrained && g.knownNodes.Get(link.peer.Address) == nil
 	}
-	return g.loop.Now().Sub(g.registryReadTime) < restorationTimeout && (g.firstReplyTime == 0 || slices.ContainsFunc(g.linkList, isUnknown))
+	return g.loop.Now().Sub(g.registryReadTime) < startupPeriod && (g.firstReplyTime == 0 || slices.ContainsFunc(g.linkList, isUnknown))
 }
 
 // RunAfterNodeCheck calls callback once each node has answered a recent heartbeat, or has been silent for nodeCheckTimeout.

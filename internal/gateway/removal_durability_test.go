@@ -26,6 +26,14 @@ func startRemoval(t *testing.T, c *controltest.Cluster) (revoked protocol.Client
 	return revoked, other
 }
 
+// checkJoinPredatesLoss expects the refusal that replaces a revocation of which no node has a copy.
+func checkJoinPredatesLoss(t *testing.T, c *controltest.Cluster, join protocol.ClientMessage) {
+	t.Helper()
+	socket := sendFirstMessage(c, join)
+	c.Loop.RunFor(50 * time.Millisecond)
+	checkError(t, socket, protocol.ErrorTokenExpired, "store lost data", true)
+}
+
 func TestRemovalInLongEndedRoomSurvivesLossOfStore(t *testing.T) {
 	for name, test := range map[string]struct{ isRollback, restartsNodes bool }{
 		"wipe": {}, "rollback": {isRollback: true}, "wipe after a rolling restart": {restartsNodes: true},
@@ -50,7 +58,7 @@ func TestRemovalInLongEndedRoomSurvivesLossOfStore(t *testing.T) {
 			}
 			c.Database.Restore(image)
 			c.Loop.RunFor(10 * time.Second)
-			checkJoinIsRevoked(t, c, revoked)
+			checkJoinPredatesLoss(t, c, revoked)
 			checkJoined(t, sendFirstMessage(c, newJoin(c, "ada", "invited")))
 		})
 	}
@@ -158,9 +166,12 @@ func startRemovalInEndedRoom(t *testing.T, c *controltest.Cluster) protocol.Clie
 	return revoked
 }
 
-// deleteRoomAsOlderProgram deletes what the scan of commit 7f5a4ee does.
+// deleteRoomAsOlderProgram deletes what the scan of an earlier release does, and restarts the nodes as the upgrade does.
 func deleteRoomAsOlderProgram(c *controltest.Cluster) {
 	executeOperations(c, store.Operation{Kind: store.Delete, Key: schema.GetHeaderKey(room)}, schema.NewPrefixOperation(store.Delete, schema.GetRosterPrefix(room)))
+	for _, node := range c.Nodes {
+		node.Restart()
+	}
 }
 
 func TestRemovalSurvivesDeletionOfItsRoomByOlderProgram(t *testing.T) {
@@ -214,7 +225,7 @@ func TestRemovalSurvivesLossOfStoreAfterAllNodesRestartTogether(t *testing.T) {
 	c.Loop.RunFor(70 * time.Second)
 	c.Database.Restore(memstore.New())
 	c.Loop.RunFor(10 * time.Second)
-	checkJoinIsRevoked(t, c, revoked)
+	checkJoinPredatesLoss(t, c, revoked)
 }
 
 func TestRemovalThatWasLoadedFromTheStoreSurvivesLaterRestartsAndLossOfStore(t *testing.T) {
@@ -238,7 +249,7 @@ func TestRemovalThatWasLoadedFromTheStoreSurvivesLaterRestartsAndLossOfStore(t *
 				}
 				c.Database.Restore(memstore.New())
 				c.Loop.RunFor(10 * time.Second)
-				checkJoinIsRevoked(t, c, revoked)
+				checkJoinPredatesLoss(t, c, revoked)
 			})
 		}
 	}
@@ -260,7 +271,7 @@ func TestRemovalThatWasLoadedFromTheStoreSurvivesFastRollingRestartAndLossOfStor
 			}
 			c.Database.Restore(memstore.New())
 			c.Loop.RunFor(10 * time.Second)
-			checkJoinIsRevoked(t, c, revoked)
+			checkJoinPredatesLoss(t, c, revoked)
 		})
 	}
 }

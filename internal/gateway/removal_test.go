@@ -47,8 +47,10 @@ func TestRemovalHoldsAgainstEveryEarlierToken(t *testing.T) {
 			}
 		},
 		"the owner and the store are lost": func(c *controltest.Cluster, _ *controltest.Client) {
-			c.ListOwners(room)[0].Kill()
+			owner := c.ListOwners(room)[0]
+			owner.Kill()
 			c.Database.Restore(memstore.New())
+			c.RetireNodes(owner)
 		},
 		"the room ends": func(c *controltest.Cluster, other *controltest.Client) {
 			other.Leave()

@@ -51,7 +51,7 @@ func (s NodeSelector) String() string {
 // RetireNodes stores an operator's assertion that the selected nodes which do not answer have ended for good.
 // done gets every selected node that is retired, so a repetition has the same result.
 func (g *Gateway) RetireNodes(selector NodeSelector, done func([]NodeIdentity, *protocol.Error)) {
-	selected := slices.DeleteFunc(g.registry.ListRecords(), func(node *registry.Node) bool { return !selector.isMatch(node) })
+	selected := slices.DeleteFunc(g.listRecords(), func(node *registry.Node) bool { return !selector.isMatch(node) })
 	ended := slices.DeleteFunc(slices.Clone(selected), func(node *registry.Node) bool {
 		return node.State != registry.StateRetired && !g.isLost(node)
 	})
@@ -68,6 +68,10 @@ func (g *Gateway) RetireNodes(selector NodeSelector, done func([]NodeIdentity, *
 }
 
 func (g *Gateway) storeRetirements(nodes []*registry.Node, done func([]NodeIdentity, *protocol.Error)) {
+	if len(nodes) == 0 {
+		done(nil, nil)
+		return
+	}
 	var retired []NodeIdentity
 	var failure *protocol.Error
 	pendingCount := len(nodes)
@@ -84,6 +88,15 @@ func (g *Gateway) storeRetirements(nodes []*registry.Node, done func([]NodeIdent
 	}
 }
 
+// listRecords returns the registry. After a loss, the watch may still show records that the store lacks.
+func (g *Gateway) listRecords() []*registry.Node {
+	if g.store.IsRecovering() {
+		records, _ := g.store.ListWaitRecords()
+		return slices.Clone(records)
+	}
+	return g.registry.ListRecords()
+}
+
 // isLost reports whether node is not retired, and has been asked and does not answer.
 func (g *Gateway) isLost(node *registry.Node) bool {
 	if node.State == registry.StateRetired {
@@ -96,7 +109,7 @@ func (g *Gateway) isLost(node *registry.Node) bool {
 }
 
 func (g *Gateway) listUnretiredLostNodes() (lost []NodeIdentity) {
-	for _, node := range g.registry.ListRecords() {
+	for _, node := range g.listRecords() {
 		if g.isLost(node) {
 			lost = append(lost, newNodeIdentity(node))
 		}

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
@@ -45,13 +44,11 @@ func (g *Gateway) takeQueuedReads(room string) rosterCallback {
 
 func (g *Gateway) readCommitted(room string, done rosterCallback) {
 	roster.ReadCommitted(g.loop, g.store, room, func(committed roster.Committed, err error) {
-		if err == nil && g.mayLackRoom(room, committed.Version, len(committed.Members)) {
-			err = errors.New(awaitedCopyMessage)
-		}
 		if err != nil {
-			done(committed, newUnavailable(fmt.Sprintf("read room %q: %v", room, err)))
+			done(committed, g.newStoreError(fmt.Sprintf("read room %q", room), err))
 			return
 		}
+		committed.Generation = g.store.GetOpenRecord().ID
 		done(committed, nil)
 	})
 }

@@ -64,8 +64,6 @@ type route struct {
 	askedUsers []routeUser
 	// failedLink is the node that last could not answer a Locate.
 	failedLink *nodeLink
-	// isCopyAwaited is from the latest Location.
-	isCopyAwaited bool
 	// askedLink is the recipient of the outstanding Locate, and refusingLinks those that were full.
 	askedLink     *nodeLink
 	refusingLinks []*nodeLink
@@ -177,7 +175,7 @@ func (r *route) sendLocate() {
 		r.locateTimer.SetAfter(locateRetryInterval)
 		return
 	}
-	locate := &wire.Locate{Room: r.room, LostEpoch: r.owner.Epoch, SizeHint: r.sizeHint, Store: r.gateway.getStoreStatus()}
+	locate := &wire.Locate{Room: r.room, LostEpoch: r.owner.Epoch, SizeHint: r.sizeHint, Store: r.gateway.store.GetStatus()}
 	locate.HasLostMedia, locate.AreAllNodesDraining = hasLostMedia(r), areAllNodesDraining
 	locate.MayBePartitioned = r.gateway.loop.Now().Sub(r.gateway.lookupFailureTime) < reconnectionPeriod && !locate.HasLostMedia
 	locate.WasOwnerNeverReached = r.link != nil && r.link.peer.AnsweredTime < r.ownerChangeTime && r.gateway.loop.Now().Sub(r.ownerChangeTime) < ownerChangePeriod
@@ -216,7 +214,6 @@ func (g *Gateway) sendToLiveNodes(envelope *wire.Envelope) {
 func (r *route) handleLocation(address string, location *wire.Location) {
 	isAsked := r.askedLink != nil && r.askedLink.peer.Address == address
 	owner := location.Owner
-	r.isCopyAwaited = location.IsCopyAwaited
 	// The epoch can fall once its holder is gone: it may have died before its
 	// claim committed, or the room may have been deleted and created again.
 	isOwnerGone := r.link == nil || isAsked && (r.link.peer.IsClosed || r.link.peer.GetDelay() >= abandonTimeout && r.isRejoining())
@@ -240,9 +237,6 @@ func (r *route) handleLocation(address string, location *wire.Location) {
 		r.attachOrLocate()
 	case location.Refusal != nil && location.Refusal.Code == protocol.ErrorNoCapacity:
 		r.handleRefusal(location.Refusal)
-	case location.IsCopyAwaited:
-		r.awaitCopy()
-		r.locateTimer.SetAfter(locateRetryInterval)
 	case location.Absence != nil:
 		r.locateTimer.SetAfter(locateRetryInterval)
 		if location.Absence.LocateID == r.locateID {

@@ -99,6 +99,7 @@ func (s *server) buildControlConfig(candidates []mediaplane.Candidate) control.C
 		MaxParticipants: settings.SFU.MaxParticipants,
 		DataRates:       datalog.Rates{EntriesPerSecond: settings.SFU.DataEntriesPerSecond, BytesPerSecond: settings.SFU.DataBytesPerSecond},
 		EgressLimit:     bwe.Mbps.Scale(settings.SFU.MaxEgressMbps),
+		ExpectsData:     s.process.Config.Store.ExpectsData,
 		HandleSurge:     func() { go gctuner.Pause(collectionPause) },
 	}
 	if s.webhooks != nil {

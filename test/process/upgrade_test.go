@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/devcluster"
-	"github.com/curvato/steadycall/internal/gateway"
+	"github.com/curvato/steadycall/internal/ops/admin"
 	"github.com/curvato/steadycall/internal/ops/config"
 	"github.com/curvato/steadycall/internal/pki"
 )
@@ -158,10 +158,15 @@ func TestRestoredClusterResumesItsMembers(t *testing.T) {
 	}
 	waitUntil(t, "ada to see bob", func() bool { return len(ada.GetMembers()) == 2 })
 
-	first := queryAdmin[[]gateway.RoomSummary](fixture, "rooms")[0]
+	first := queryAdmin[admin.Roster](fixture, "members", "standup")
 	restoreCluster()
 	fixture.joinRoom("standup", "carol")
-	if second := queryAdmin[[]gateway.RoomSummary](fixture, "rooms")[0]; second.Epoch <= first.Epoch || second.RosterVersion <= first.RosterVersion {
-		t.Errorf("after the second restore the room is %+v, expected an epoch and a version above those of %+v", second, first)
+	waitUntil(t, "ada to see carol instead of bob", func() bool {
+		members := ada.GetMembers()
+		return len(members) == 2 && members[1].Identity == "carol"
+	})
+	waitUntil(t, "ada's media to connect", func() bool { return queryAdmin[admin.Quality](fixture, "quality", "standup", "ada").IsMediaConnected })
+	if second := queryAdmin[admin.Roster](fixture, "members", "standup"); second.Generation == first.Generation {
+		t.Errorf("both restores have the generation %q", first.Generation)
 	}
 }

@@ -35,8 +35,8 @@ type Node struct {
 	State       State           `json:"state,omitzero"`
 	// HasRingKey means that the record has a copy under its ring key. An older program writes none.
 	HasRingKey bool `json:"ringKey"`
-	// StoreFormat is the latest format of stored values that the node reads. An older program writes none.
-	StoreFormat int `json:"storeFormat,omitzero"`
+	// Generation is the latest waiting one to which the process has reported its copies of rooms.
+	Generation string `json:"generation,omitempty"`
 	// version holds while the key that the record was read from is unchanged.
 	version store.Condition
 }
@@ -48,11 +48,11 @@ func (v *View) NewPutTransaction(node Node) store.Transaction {
 	if known := v.GetRecord(node.Address); known != nil {
 		condition = known.version
 	}
-	node.HasRingKey, node.StoreFormat = true, schema.LatestFormat
 	return store.Transaction{If: []store.Condition{condition}, Then: node.listPuts()}
 }
 
 func (n Node) listPuts() []store.Operation {
+	n.HasRingKey = true
 	return []store.Operation{schema.NewPut(schema.GetNodeKey(n.Address), n), schema.NewPut(schema.GetRingKey(n.Address), n)}
 }
 
@@ -68,7 +68,6 @@ func (n Node) newStateTransaction(state State) store.Transaction {
 	n.State = state
 	return store.Transaction{If: []store.Condition{n.version}, Then: append(n.listPuts(),
 		store.Operation{Kind: store.Delete, Key: schema.GetRenewalKey(n.Address)},
-		schema.NewPrefixOperation(store.Delete, schema.GetCopyRequestPrefix(n.Address)),
 	)}
 }
 
@@ -84,7 +83,7 @@ func NewDeleteTransaction(node *Node) store.Transaction {
 
 // ReadNode reads the record of the node with the given cluster address, in any State. It is nil if there is none.
 func ReadNode(source store.Store, address string, done func(*Node, error)) {
-	read := store.Transaction{Then: []store.Operation{{Kind: store.Get, Key: schema.GetNodeKey(address)}}}
+	read := store.Transaction{Then: []store.Operation{newRecordGet(address)}}
 	source.Execute(read, func(result store.Result, err error) {
 		if err != nil {
 			done(nil, err)
@@ -92,6 +91,10 @@ func ReadNode(source store.Store, address string, done func(*Node, error)) {
 		}
 		done(decodeOptionalNode(result.Entries[0]))
 	})
+}
+
+func newRecordGet(address string) store.Operation {
+	return store.Operation{Kind: store.Get, Key: schema.GetNodeKey(address)}
 }
 
 func decodeNode(entry store.Entry) (*Node, error) {

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
@@ -129,7 +128,7 @@ func (r *Retirements) pollStore() {
 func (r *Retirements) readRecords(processes []Process) {
 	var read store.Transaction
 	for _, process := range processes {
-		read.Then = append(read.Then, store.Operation{Kind: store.Get, Key: schema.GetNodeKey(process.Address)})
+		read.Then = append(read.Then, newRecordGet(process.Address))
 	}
 	r.source.Execute(read, func(result store.Result, err error) {
 		if err != nil {

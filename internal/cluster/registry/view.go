@@ -30,6 +30,7 @@ type View struct {
 	// records holds, by key, the cell at depth, and nodes those with StateActive.
 	records, nodes sorted.Map[string, *Node]
 	depth          int
+	hasSnapshot    bool
 	cancelWatch    func()
 }
 
@@ -55,6 +56,9 @@ func (v *View) GetRecord(address string) *Node { return v.records.Get(v.getKey(a
 
 // ListRecords is ListNodes for the nodes in any State.
 func (v *View) ListRecords() []*Node { return v.records.ListValues() }
+
+// IsWhole reports whether the View has the records of every cell.
+func (v *View) IsWhole() bool { return v.hasSnapshot && v.depth == 0 }
 
 // ListNodes returns the active nodes in key order.
 func (v *View) ListNodes() []*Node { return v.nodes.ListValues() }
@@ -112,7 +116,8 @@ func (v *View) handleEvent(depth int, event store.WatchEvent) {
 			v.watchDepth(max(0, depth-bits.Len(uint(minCellSize/(count+1))|1)))
 			return
 		}
-		v.records, v.nodes, v.depth = sorted.Map[string, *Node]{}, sorted.Map[string, *Node]{}, depth
+		v.records, v.nodes = sorted.Map[string, *Node]{}, sorted.Map[string, *Node]{}
+		v.depth, v.hasSnapshot = depth, true
 	}
 	previousCount := v.nodes.GetCount()
 	for _, key := range event.Deleted {

@@ -33,8 +33,6 @@ type Delta struct {
 	Copy
 	// IsSnapshot means that Copy has every member, and the last LogPageSize changes. Otherwise it has only the header and the new changes.
 	IsSnapshot bool
-	// IsScanned means that Copy is from a scan of the store, and not from a holder of the room.
-	IsScanned bool
 	// OlderChanges is the page of the log before version OlderChangesEnd, the oldest that the standby has been sent.
 	OlderChanges    []Change
 	OlderChangesEnd uint64

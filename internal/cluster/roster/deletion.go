@@ -2,7 +2,7 @@ package roster
 
 import "github.com/curvato/steadycall/internal/platform/eventloop"
 
-// maxBucketLosses bounds the size of a bucket's floor. A room that is awaited through more losses can count as deleted.
+// maxBucketLosses bounds the size of a bucket's floor. A room that was lost before more losses than this counts as deleted.
 const maxBucketLosses = 8
 
 // bucketFloor is the stored record of the deletions in one bucket.

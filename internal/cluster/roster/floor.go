@@ -54,17 +54,6 @@ func (f Floor) AddRestoreMargin(wallTime time.Time) Floor {
 	return floor
 }
 
-// SkipEarlierRestore returns f, raised above what has followed a restore that wrote earlier at its CreationTime.
-// The epoch of earlier is ignored near maxFloorEpoch, which frequent restores would otherwise pass.
-func (f Floor) SkipEarlierRestore(earlier Floor, wallTime time.Time) Floor {
-	raised := earlier.AddRestoreMargin(wallTime)
-	f.Version = max(f.Version, min(raised.Version, maxClockVersion))
-	if raised.Epoch < maxFloorEpoch {
-		f.Epoch = max(f.Epoch, raised.Epoch)
-	}
-	return f
-}
-
 // Floors are the stored floors that apply to one room.
 type Floors struct {
 	// Deleted bounds the deleted rooms of the room's bucket, Lost the rooms from before the
@@ -98,11 +87,6 @@ type Evidence struct {
 	RosterVersion uint64
 }
 
-// Merge returns the Evidence of the members behind both e and other.
-func (e Evidence) Merge(other Evidence) Evidence {
-	return Evidence{max(e.MemberID, other.MemberID), max(e.RosterVersion, other.RosterVersion)}
-}
-
 // GetFloor returns the Floor of the numbers that h has used.
 func (h Header) GetFloor() Floor { return Floor{h.Version, h.LastEpoch, h.CreationTime} }
 
@@ -113,6 +97,9 @@ func (h Header) getKnownFloor() Floor {
 	}
 	return h.Floors.Deleted
 }
+
+// LacksMember reports whether the store has never committed a join with id, and so has lost it. h is from ReadHeader.
+func (h Header) LacksMember(id protocol.MemberID) bool { return uint64(id) > h.getKnownFloor().Version }
 
 // IsBehind reports whether the store lacks changes that evidence shows, other than by a restore of a backup. h is from ReadHeader.
 func (h Header) IsBehind(evidence Evidence) bool {
@@ -157,8 +144,8 @@ func (h *Header) SkipLostNumbers() {
 	}
 }
 
-// RaiseLossFloor makes every room that is created later continue above floor. It does not retry.
-func RaiseLossFloor(target store.Store, floor Floor, done func(error)) {
+// raiseLossFloor makes every room that is created later continue above floor. It does not retry.
+func raiseLossFloor(target store.Store, floor Floor, done func(error)) {
 	target.Execute(store.Transaction{Then: []store.Operation{{Kind: store.Get, Key: schema.LossFloorKey}}}, func(result store.Result, err error) {
 		var stored Floor
 		var revision int64

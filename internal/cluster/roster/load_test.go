@@ -117,7 +117,7 @@ func TestLongLogIsReplicatedAndRestoredInPages(t *testing.T) {
 		}
 		expected := s.readRoster(t)
 		s.database.Restore(image)
-		Restore(s.loop, boundedStore{s}, replica, func(err error) {
+		Restore(s.loop, ReportTarget{Store: boundedStore{s}}, replica, func(err error) {
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -18,7 +18,9 @@ const (
 
 // Committed is a room's roster as the store holds it.
 type Committed struct {
-	Version uint64
+	// Generation is the store's. Only a gateway sets it.
+	Generation string
+	Version    uint64
 	// Members is in ID order, which is join order.
 	Members []protocol.Member
 	// Changes is the log in version order. It covers at least Retention.
@@ -153,7 +155,7 @@ func parseHeader(entries []store.Entry) (Header, error) {
 	if err == nil && format < schema.HeaderFormat {
 		header.UpgradeVersion = header.Version
 	}
-	header.Encoded = string(entries[0].Value)
+	header.Encoded, header.Revision = string(entries[0].Value), entries[0].Revision
 	return header, err
 }
 

@@ -67,6 +67,8 @@ type Header struct {
 	IsIncomplete bool `json:"incomplete,omitzero"`
 	// Encoded is the value of the header's key, or empty if the room does not exist. A rising WriteTime makes it unique.
 	Encoded string `json:"-"`
+	// Revision is that of the header's key when it was read.
+	Revision int64 `json:"-"`
 	// Floors is set only by ReadHeader.
 	Floors Floors `json:"-"`
 }

@@ -51,9 +51,9 @@ func (h Header) IsLostFrom(stored Header) bool {
 	return stored.Precedes(h)
 }
 
-// Restore writes source back, unless the store has the same or a later state of the
-// room. Any number of nodes may do so at once: the latest Copy prevails. After an error it must be called again.
-func Restore(loop *eventloop.Loop, target store.Store, source *Copy, done func(error)) {
+// Restore writes source back. If the store has the same or a later state of the room, it
+// only marks that as reported. Any number of nodes may do so at once: the latest Copy prevails. After an error it must be called again.
+func Restore(loop *eventloop.Loop, target ReportTarget, source *Copy, done func(error)) {
 	// ApplyDelta may modify source meanwhile.
 	copied := *source
 	copied.Members = slices.Clone(source.Members)
@@ -61,11 +61,27 @@ func Restore(loop *eventloop.Loop, target store.Store, source *Copy, done func(e
 		header := copied.Header
 		// The owner's next write compares the exact value of its header, which a standby's Copy lacks.
 		isOwnState := header.IsStored() && stored.IsStored() && !header.Precedes(stored) && header.Encoded != stored.Encoded
-		if err != nil || !header.IsLostFrom(stored) && !isOwnState {
+		switch {
+		case err != nil:
 			done(err)
-			return
+		case header.IsLostFrom(stored) || isOwnState:
+			runUnlessBeingRestored(loop, target, stored, done, func() { replaceRoom(loop, target, stored, &copied, done) })
+		case stored.MemberCount > 0 && stored.Revision < target.StartRevision && !header.IsOtherRoom(stored):
+			markReported(target, stored, done)
+		default:
+			done(nil)
 		}
-		runUnlessBeingRestored(loop, target, stored, done, func() { replaceRoom(loop, target, stored, &copied, done) })
+	})
+}
+
+// markReported raises the revision of a stored header.
+func markReported(target store.Store, stored Header, done func(error)) {
+	write := store.Transaction{If: newHeaderCondition(stored), Then: []store.Operation{stored.newPut()}}
+	target.Execute(write, func(result store.Result, err error) {
+		if err == nil && !result.HasSucceeded {
+			err = ErrConflict
+		}
+		done(err)
 	})
 }
 

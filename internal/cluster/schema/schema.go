@@ -27,10 +27,11 @@ const (
 // The prefixes of the key space. Names are percent-encoded, so that none can
 // reach another's keys.
 const (
-	NodePrefix   = "/steadycall/nodes/"
-	ringPrefix   = "/steadycall/ring/"
-	HeaderPrefix = "/steadycall/rooms/"
-	RosterPrefix = "/steadycall/rosters/"
+	NodePrefix    = "/steadycall/nodes/"
+	RingPrefix    = "/steadycall/ring/"
+	RenewalPrefix = "/steadycall/renewals/"
+	HeaderPrefix  = "/steadycall/rooms/"
+	RosterPrefix  = "/steadycall/rosters/"
 	// RemovalPrefix is outside RosterPrefix, which an older program deletes with an ended room.
 	RemovalPrefix = "/steadycall/removals/"
 )
@@ -41,11 +42,11 @@ const ClockKey = "/steadycall/clock"
 // ProbeKey is never written. It lies among the keys that an external cluster must let its client read.
 const ProbeKey = "/steadycall/probe"
 
-// LossCountKey holds the number of times that the nodes have restored the store. It is absent before the first.
-const LossCountKey = "/steadycall/losses"
+// GenerationKey holds the record of the store's generation. It is absent until the first process starts.
+const GenerationKey = "/steadycall/generation"
 
-// RestorationKey holds the same number until that restoration has ended.
-const RestorationKey = "/steadycall/restoration"
+// WaitingGenerationKey holds the ID of that generation until it opens.
+const WaitingGenerationKey = "/steadycall/restoration"
 
 // The floors bound the versions and epochs of earlier rooms. LossFloorKey is absent before the
 // first loss of the store, and BackupFloorKey before the first restore of a backup.
@@ -58,9 +59,6 @@ const (
 // BackupRequestPrefix has one key for each backup in progress. A gateway changes its value from false to true if the store is complete.
 const BackupRequestPrefix = "/steadycall/backups/"
 
-// BackupRefusalSuffix follows the key of a backup's request in the key whose string says why a gateway does not confirm it.
-const BackupRefusalSuffix = "/refusal"
-
 // BucketCount is the number of hash buckets that divide the room headers, so
 // that a scan can be paged and shared between nodes.
 const BucketCount = 1 << 12
@@ -69,15 +67,7 @@ const BucketCount = 1 << 12
 func GetNodeKey(address string) string { return NodePrefix + url.PathEscape(address) }
 
 // GetRenewalKey returns the key that a node keeps rewriting while a partition may hide it from other nodes.
-func GetRenewalKey(address string) string { return "/steadycall/renewals/" + url.PathEscape(address) }
-
-// CopyRequestPrefix has the names of the ended rooms that draining nodes ask their peers to load.
-const CopyRequestPrefix = "/steadycall/handovers/"
-
-// GetCopyRequestPrefix returns the prefix of the requests to the node with the given cluster address.
-func GetCopyRequestPrefix(address string) string {
-	return CopyRequestPrefix + url.PathEscape(address) + "/"
-}
+func GetRenewalKey(address string) string { return RenewalPrefix + url.PathEscape(address) }
 
 // MaxCellDepth is the number of bits of a node's ring position that its ring key spells out.
 const MaxCellDepth = 16
@@ -90,7 +80,7 @@ func HashAddress(address string) uint64 {
 
 // GetCellPrefix returns the prefix of the ring keys whose positions share their first depth bits with that of address.
 func GetCellPrefix(address string, depth int) string {
-	return ringPrefix + fmt.Sprintf("%064b", HashAddress(address))[:depth]
+	return RingPrefix + fmt.Sprintf("%064b", HashAddress(address))[:depth]
 }
 
 // GetRingKey returns the key of the copy of a node's record that is ordered by ring position.

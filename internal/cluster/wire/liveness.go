@@ -38,8 +38,6 @@ type HeartbeatReply struct {
 	RoomVersions RoomVersions
 	// DataDemand is set for a gateway.
 	DataDemand DataDemand
-	// HasUnwrittenCopies means that the node has rooms left to write back after the loss that Store counts.
-	HasUnwrittenCopies bool
 }
 
 // Alert names nodes whose heartbeat reply to one gateway is late. That gateway

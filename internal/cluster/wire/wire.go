@@ -16,9 +16,8 @@ type Envelope struct {
 	WitnessReply   *WitnessReply
 	Alert          *Alert
 
-	// StoreStatus is from a gateway, during a restoration of the store and at its end.
-	StoreStatus  *StoreStatus
-	AwaitedRooms *AwaitedRooms
+	// StoreStatus is for a process whose heartbeat reply shows that it knows less.
+	StoreStatus *StoreStatus
 
 	Locate   *Locate
 	Location *Location

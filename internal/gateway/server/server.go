@@ -38,6 +38,7 @@ func Run(ctx context.Context, process *role.Process) error {
 		Logger:         process.Logger,
 		Keyring:        process.Keyring,
 		MaxConnections: maxConnections,
+		ExpectsData:    process.Config.Store.ExpectsData,
 	})
 	peer.Start(core)
 	go watchSaturation(ctx, compressionSlots, func(isSaturated bool) { peer.Runner.Post(func() { core.SetSaturated(isSaturated) }) })

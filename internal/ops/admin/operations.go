@@ -19,6 +19,7 @@ const maxListedTakeovers = 200
 
 // Roster is the reply to GET members.
 type Roster struct {
+	Generation    string            `json:"generation"`
 	RosterVersion uint64            `json:"rosterVersion"`
 	Members       []protocol.Member `json:"members"`
 	// Changes are the recent changes, in version order.
@@ -70,7 +71,7 @@ var operations = map[string]operation{
 			if err == nil && len(committed.Members)+len(committed.Changes) == 0 {
 				err = &protocol.Error{Code: protocol.ErrorNotFound, Message: fmt.Sprintf("room %q has no members and no recent changes", values[0])}
 			}
-			done(Roster{committed.Version, committed.Members, committed.Changes}, err)
+			done(Roster{committed.Generation, committed.Version, committed.Members, committed.Changes}, err)
 		})
 	}),
 	"quality": newReadOperation([]string{"room", "identity"}, func(core *gateway.Gateway, values []string, done reply) {
@@ -88,6 +89,15 @@ var operations = map[string]operation{
 	}},
 	"retire": {http.MethodPost, []string{"node|zone"}, func(core *gateway.Gateway, values []string, _ gateway.Precondition, done reply) {
 		core.RetireNodes(gateway.NodeSelector{Node: values[0], Zone: values[1]}, forwardTo[[]gateway.NodeIdentity](done))
+	}},
+	"generation": newReadOperation(nil, func(core *gateway.Gateway, _ []string, done reply) {
+		core.GetGeneration(forwardTo[gateway.GenerationStatus](done))
+	}),
+	"open-generation": {http.MethodPost, nil, func(core *gateway.Gateway, _ []string, _ gateway.Precondition, done reply) {
+		core.OpenGeneration(forwardTo[gateway.GenerationStatus](done))
+	}},
+	"accept-earlier-tokens": {http.MethodPost, nil, func(core *gateway.Gateway, _ []string, _ gateway.Precondition, done reply) {
+		core.AcceptEarlierTokens(forwardTo[gateway.GenerationStatus](done))
 	}},
 }
 

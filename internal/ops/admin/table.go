@@ -97,7 +97,24 @@ func WriteConfirmation[Reply any](output io.Writer, _ Reply) error {
 
 // WriteRetiredNodes writes the reply to POST retire as text.
 func WriteRetiredNodes(output io.Writer, nodes []gateway.NodeIdentity) error {
-	return writeTable(output, "RETIRED ADDRESS ZONE", nodes, func(node gateway.NodeIdentity) []any {
-		return []any{node.Name, node.Address, node.Zone}
-	})
+	return writeTable(output, "RETIRED ADDRESS ZONE", nodes, listIdentityCells)
+}
+
+// WriteGeneration writes the reply to GET generation as text.
+func WriteGeneration(output io.Writer, status gateway.GenerationStatus) error {
+	text := status.Wait
+	if status.IsOpen {
+		text = fmt.Sprintf("Generation %s is open.", status.ID)
+	}
+	if !status.MinIssueTime.IsZero() {
+		text += " It refuses access tokens that are undated or were issued before " + status.MinIssueTime.Format(time.RFC3339) + "."
+	}
+	if _, err := fmt.Fprintln(output, text); err != nil || len(status.LostNodes) == 0 {
+		return err
+	}
+	return writeTable(output, "LOST_NODE ADDRESS ZONE", status.LostNodes, listIdentityCells)
+}
+
+func listIdentityCells(node gateway.NodeIdentity) []any {
+	return []any{node.Name, node.Address, node.Zone}
 }

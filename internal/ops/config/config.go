@@ -54,6 +54,7 @@ type Secrets struct {
 
 // Store configures the store role and its clients.
 type Store struct {
+	ExpectsData      bool
 	Endpoints        []string
 	ExternalCAFile   string
 	ExternalCertFile string
@@ -115,6 +116,7 @@ func (c *Config) defineSettings(settings *pflag.FlagSet) {
 	settings.StringSliceVar(&c.Secrets.TokenKeyFiles, "secrets.token_key_files", nil, "Token keys, one per file; a file's name without its extension is the key ID. The first signs, and all verify.")
 
 	settings.StringSliceVar(&c.Store.Endpoints, "store.endpoints", nil, "host:port of every store member. The list must be the same on all members.")
+	settings.BoolVar(&c.Store.ExpectsData, "store.expects_data", false, "Treat an empty store as a loss, and never as a first installation. Set it once the cluster has run.")
 	settings.StringVar(&c.Store.ExternalCAFile, "store.external_ca_file", "", "CA of an external etcd cluster at store.endpoints. Empty for the store role's embedded etcd.")
 	settings.StringVar(&c.Store.ExternalCertFile, "store.external_cert_file", "", "Client certificate for the external etcd cluster.")
 	settings.StringVar(&c.Store.ExternalKeyFile, "store.external_key_file", "", "Private key of store.external_cert_file.")

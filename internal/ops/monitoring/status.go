@@ -35,3 +35,14 @@ type Status struct {
 	SFU           *control.Status       `json:",omitempty"`
 	Webhooks      control.EventCounters `json:",omitzero"`
 }
+
+func (s Status) getGenerationWait() string {
+	switch {
+	case s.Gateway != nil:
+		return s.Gateway.GenerationWait
+	case s.SFU != nil:
+		return s.SFU.GenerationWait
+	default:
+		return ""
+	}
+}

@@ -72,6 +72,10 @@ func (r *room) admitJoin(a *attachment) bool {
 		r.writer.RunAfterCommit(func() { a.refuse(&protocol.Error{Code: protocol.ErrorInvalidToken, Message: message}) })
 		return false
 	}
+	if refusal := r.node.store.GetOpenRecord().CheckToken(request.Token); refusal != nil {
+		a.refuse(refusal)
+		return false
+	}
 	id := r.writer.Staged.FindIdentity(request.Identity)
 	replaced := r.members.Get(id)
 	if replaced != nil && !a.hasProbedStore {

@@ -149,7 +149,7 @@ func (m *member) bindAttachment(a *attachment) {
 func (m *member) newJoined() protocol.Joined {
 	r, a, record := m.room, m.attachment, &m.state.Record
 	return protocol.Joined{
-		Room: r.key.Name, MemberID: record.ID, Rights: record.Rights,
+		Room: r.key.Name, MemberID: record.ID, Rights: record.Rights, Generation: r.node.store.GetOpenRecord().ID,
 		RosterVersion: max(r.rosterVersion, a.rosterVersion), IsProvisional: !a.isConfirmed,
 	}
 }

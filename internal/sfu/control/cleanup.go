@@ -31,23 +31,19 @@ func (n *Node) startCleanup() {
 	// The first step follows from the wall clock, so that a restarted node continues its scan.
 	step := int(uint64(n.loop.GetWallTime()) / uint64(cleanupInterval) % cleanupStepCount)
 	releases := &releaseTracker{loop: n.loop, observations: map[string]releaseObservation{}}
-	loader := n.newCopyLoader()
 	n.loop.RunEvery(roster.Retention, releases.removeStaleObservations)
-	n.loop.RunAfter(cleanupInterval, func() { n.loadShare(0) })
 	n.loop.RunEvery(cleanupInterval, func() {
 		step = (step + 1) % cleanupStepCount
 		n.queriedOwners = map[string]roster.Grant{}
-		// A claim of a stale copy would prevail over the later state, whose epoch is lower.
-		mayBeStale := n.store.CheckMissingCopies(func(address string) bool { return n.registry.GetNode(address) != nil })
 		scanShare := func(first, last uint64) {
 			bucketCount := getBucket(last) + 1 - getBucket(first)
 			start, end := getBucket(first)+bucketCount*step/cleanupStepCount, getBucket(first)+bucketCount*(step+1)/cleanupStepCount
 			// In a large cluster the range of most steps is empty, and the read only samples the store's health.
-			roster.ListRooms(loader, start, end, func(headers []roster.Header, removalExpiries map[string]storeclock.Time, err error) {
+			roster.ListRooms(n.store, start, end, func(headers []roster.Header, removalExpiries map[string]storeclock.Time, err error) {
 				if err != nil {
 					n.logger.Warn("room scan failed", "error", err)
 				}
-				n.cleanRooms(headers, removalExpiries, releases, mayBeStale)
+				n.cleanRooms(headers, removalExpiries, releases)
 			})
 		}
 		scanShare(n.registry.GetRingShare())
@@ -63,9 +59,8 @@ func (n *Node) startCleanup() {
 // getBucket returns the bucket of rooms at a position of the ring.
 func getBucket(position uint64) int { return int(position / (1 << 64 / schema.BucketCount)) }
 
-// cleanRooms claims no room if mayBeStale.
-func (n *Node) cleanRooms(headers []roster.Header, removalExpiries map[string]storeclock.Time, releases *releaseTracker, mayBeStale bool) {
-	var expired, unarchived, exposed []roster.Header
+func (n *Node) cleanRooms(headers []roster.Header, removalExpiries map[string]storeclock.Time, releases *releaseTracker) {
+	var expired, exposed []roster.Header
 	// unrecorded keeps the rooms whose header does not account for their Removals.
 	unrecorded := maps.Clone(removalExpiries)
 	expiryClock := n.clock.GetLowerBound()
@@ -73,13 +68,10 @@ func (n *Node) cleanRooms(headers []roster.Header, removalExpiries map[string]st
 		isRecorded := removalExpiries[header.Room] <= header.RemovalExpiry
 		if isRecorded || header.Owner.Address != "" {
 			delete(unrecorded, header.Room)
-			if n.needsScannedCopy(header, expiryClock) {
-				unarchived = append(unarchived, header)
-			}
 		}
 		switch {
 		case header.Owner.Address != "":
-			if !mayBeStale && n.loop.Now().Sub(header.WriteTime).Abs() > orphanAge {
+			if n.loop.Now().Sub(header.WriteTime).Abs() > orphanAge {
 				n.adoptIfOrphaned(header)
 			}
 		case !header.Exposure.IsEmpty():
@@ -90,10 +82,6 @@ func (n *Node) cleanRooms(headers []roster.Header, removalExpiries map[string]st
 		}
 	}
 	n.deleteRooms(expired)
-	n.loadEndedRooms(unarchived, func() {})
-	if mayBeStale {
-		return
-	}
 	n.adoptExposedRooms(exposed)
 	// An owner rewrites the header, and deletes the expired Removals.
 	for _, name := range slices.Sorted(maps.Keys(unrecorded))[:min(len(unrecorded), maxRepairCount)] {

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 )
 
@@ -25,7 +24,7 @@ func endRoomWithoutStandbys(c *cluster, member *client, isReset bool, outageDura
 	c.Loop.RunFor(12 * time.Second)
 }
 
-func TestStandbyThatMissedTheEndOfARoomGetsItsCopy(t *testing.T) {
+func TestEndOfARoomPrevailsOverTheStandbysThatMissedIt(t *testing.T) {
 	for _, nodeCount := range []int{2, 3} {
 		for _, isReset := range []bool{false, true} {
 			for outageDuration := time.Second; outageDuration <= 12*time.Second; outageDuration += 500 * time.Millisecond {
@@ -33,46 +32,12 @@ func TestStandbyThatMissedTheEndOfARoomGetsItsCopy(t *testing.T) {
 					c := controltest.New(t, controltest.Options{NodeCount: nodeCount})
 					member := c.StartRoom(room, 1)[0]
 					c.Loop.RunFor(2 * time.Second)
-					owner := c.ListOwners(room)[0]
 					endRoomWithoutStandbys(c, member, isReset, outageDuration)
-					owner.Kill()
 					checkRoomSurvivesLossOfStore(t, c)
 				})
 			}
 		}
 	}
-}
-
-func TestStandbyPassesAnEndedRoomToTheOneThatMissedItsEnd(t *testing.T) {
-	c := controltest.New(t, controltest.Options{})
-	member := c.StartRoom(room, 1)[0]
-	c.Loop.RunFor(2 * time.Second)
-	owner, standbys := c.ListOwners(room)[0], c.ListStandbys(room)
-	owner.SetBlockedPeers(standbys[1])
-	c.Loop.RunFor(5 * time.Second)
-	member.Leave()
-	c.Loop.RunFor(10 * time.Second)
-	owner.Kill()
-	c.WaitUntil(5*time.Second, "the drain is done", drainNodes(c, standbys[:1]))
-	checkRoomSurvivesLossOfStore(t, c)
-}
-
-func TestCopyThatAResetHasDiscardedIsSentAgain(t *testing.T) {
-	c := controltest.New(t, controltest.Options{NodeCount: 1})
-	member := c.NewClient(room).Start()
-	c.WaitUntil(time.Second, "the member has joined", member.IsAttached)
-	member.Leave()
-	c.Loop.RunFor(10 * time.Second)
-	holder, peer := c.Nodes[0], c.AddNode()
-	c.ObserveEnvelope = func(_, _ *process, envelope *wire.Envelope) {
-		if envelope.Replication != nil {
-			c.ObserveEnvelope = nil
-			c.Loop.RunAfter(time.Microsecond, func() { holder.ResetConnection(peer) })
-		}
-	}
-	c.Loop.RunFor(10 * time.Second)
-	holder.Kill()
-	checkRoomSurvivesLossOfStore(t, c)
 }
 
 func TestLeaveWithoutStandbysIsCopiedWhenPeersReturn(t *testing.T) {
@@ -98,7 +63,7 @@ func TestLeaveWithoutStandbysIsCopiedWhenPeersReturn(t *testing.T) {
 				c.Loop.RunFor(2 * time.Second)
 				c.IsStoreDown = true
 				owner.Kill()
-				checkRoomSurvivesLossOfStore(t, c)
+				checkRoomSurvivesLossOfStore(t, c, owner)
 			})
 		}
 	}
@@ -120,5 +85,5 @@ func TestRoomThatIsEmptyAtItsTakeoverGetsStandbys(t *testing.T) {
 	owner.Restart()
 	c.Loop.RunFor(2 * time.Second)
 	standbys[0].Kill()
-	checkRoomSurvivesLossOfStore(t, c)
+	checkRoomSurvivesLossOfStore(t, c, standbys...)
 }

@@ -23,7 +23,7 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 		n.handleHeartbeat(address, envelope.Heartbeat)
 	case envelope.HeartbeatReply != nil:
 		n.monitor.HandleReply(address, envelope.HeartbeatReply)
-		n.store.MergeStatus(envelope.HeartbeatReply.Store)
+		n.mergePeerStatus(address, envelope.HeartbeatReply.Store)
 		n.handlePeerReply(address, envelope.HeartbeatReply.Load)
 	case envelope.WitnessRequest != nil:
 		n.monitor.HandleWitnessRequest(address, envelope.WitnessRequest)
@@ -36,8 +36,6 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 		n.sendToGateways(envelope)
 	case envelope.StoreStatus != nil:
 		n.store.MergeStatus(*envelope.StoreStatus)
-	case envelope.AwaitedRooms != nil:
-		n.handleAwaitedRooms(address, envelope.AwaitedRooms)
 	case envelope.Locate != nil:
 		n.store.MergeStatus(envelope.Locate.Store)
 		n.handleLocate(address, envelope.Locate)
@@ -86,10 +84,6 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 		}
 	case envelope.Replication != nil:
 		n.handleReplication(address, envelope.Replication)
-	case envelope.ReplicationAck != nil && envelope.ReplicationAck.Room == "":
-		if n.copies.handleAck(address, envelope.ReplicationAck.Sequence); n.drain != nil {
-			n.drain.moveRooms()
-		}
 	case envelope.ReplicationAck != nil:
 		if standby := n.getStandbyLink(envelope.ReplicationAck.Room, envelope.ReplicationAck.StandbyEpoch); standby != nil {
 			standby.handleAck(envelope.ReplicationAck)

@@ -139,7 +139,7 @@ type drain struct {
 func (n *Node) Drain(done func()) {
 	n.startDrain()
 	if previous := n.drain; previous.isEnding {
-		// A peer that can take the copies of ended rooms may have started since the previous drain ended.
+		// The store may have lost data since the previous drain ended.
 		n.drain = &drain{node: n, startTime: n.loop.Now(), callbacks: previous.callbacks}
 		previous.callbacks = nil
 	}
@@ -180,10 +180,7 @@ func (d *drain) moveRooms() {
 		d.busyTime = now
 	}
 	isIdle := now.Sub(d.busyTime) > handoverOverlap+maintenanceInterval
-	// The transfer of ended rooms gets the second half of drainTimeout, even if a room or the store delays the drain.
-	if isReady := !d.isEnding && isIdle && d.checkCopiesStored(); isReady || !d.isEnding && now.Sub(d.startTime) >= drainTimeout/2 {
-		d.isEnding = n.copies.passOnEndedRooms() && isReady || d.isOverdue()
-	}
+	d.isEnding = d.isEnding || isIdle && d.checkCopiesStored() || d.isOverdue()
 	// While a node that keeps running has a room, a gateway that starts must be able to find it.
 	if d.mayRegisterAgain && n.rooms.GetCount() > 0 {
 		d.mayRegisterAgain, d.isUnregistering = false, false
@@ -207,7 +204,7 @@ func (d *drain) isOverdue() bool {
 // Only a reply shows whether the store has lost them. The peers of an isolated node would have reported a loss.
 func (d *drain) checkCopiesStored() bool {
 	n := d.node
-	if n.archive.HasUnwrittenCopies() {
+	if n.store.NeedsReport() && !n.storePath.isIsolated {
 		d.hasReadStore = false
 		return false
 	}
@@ -240,7 +237,7 @@ func (d *drain) unregisterNode() {
 		}
 	}
 	if n.isRegistered() {
-		n.store.Execute(registry.NewDeactivationTransaction(n.registry.GetNode(n.self.Address)), finish)
+		n.store.GetUnguarded().Execute(registry.NewDeactivationTransaction(n.registry.GetNode(n.self.Address)), finish)
 	} else {
 		finish(store.Result{}, nil)
 	}

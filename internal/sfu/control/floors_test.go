@@ -23,22 +23,6 @@ func findBucketNeighbor() string {
 	}
 }
 
-func TestAwaitedRoomOutlastsDeletionInItsBucket(t *testing.T) {
-	t.Parallel()
-	h, neighbor := startHeldRoom(t), findBucketNeighbor()
-	h.setHoldersReachable(false, false)
-	loseStore(h.cluster, memstore.New())
-	visitor := h.NewClient(neighbor).Start()
-	h.WaitUntil(35*time.Second, "the other room opens", func() bool { return visitor.MemberID != 0 })
-	visitor.Leave()
-	h.WaitUntil(roster.Retention+3*time.Minute, "the other room is deleted", func() bool { return h.ReadRoster(neighbor).Version == 0 })
-	h.Loop.RunFor(40 * time.Second)
-	h.setHoldersReachable(true, false)
-	h.Loop.RunFor(10 * time.Second)
-	checkSessionCount(t, h.clients, 1)
-	checkRoomWorks(t, h.cluster, h.clients)
-}
-
 func TestRoomDeletedAfterRestorationCountsAsDeleted(t *testing.T) {
 	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
@@ -60,7 +44,7 @@ func TestResumeInRestoredRoomNeedsNoStore(t *testing.T) {
 		t.Fatal(err)
 	}
 	image := memstore.New()
-	if _, err := backup.Restore(newExecutor(image), &file, nil); err != nil {
+	if _, err := backup.Restore(newExecutor(image), &file); err != nil {
 		t.Fatal(err)
 	}
 	restartWithStore(c, image)
@@ -100,4 +84,22 @@ func TestNewcomerToRolledBackRoomRepeatsNoMemberID(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestLostRoomDoesNotCountAsDeletedAfterADeletionInItsBucket(t *testing.T) {
+	t.Parallel()
+	c, neighbor := controltest.New(t, controltest.Options{}), findBucketNeighbor()
+	member := c.StartRoom(room, 1)[0]
+	member.IsOffline, c.IsStoreDown = true, true
+	for _, node := range c.Nodes {
+		node.Restart()
+	}
+	loseStore(c, memstore.New())
+	visitor := c.NewClient(neighbor).Start()
+	c.WaitUntil(2*time.Second, "the other room opens", visitor.IsAttached)
+	visitor.Leave()
+	c.WaitUntil(roster.Retention+3*time.Minute, "the other room is deleted", func() bool { return c.ReadRoster(neighbor).Version == 0 })
+	member.IsOffline = false
+	c.Loop.RunFor(time.Second)
+	checkLeaveReason(t, member, protocol.LeaveRosterLost)
 }

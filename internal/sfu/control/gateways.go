@@ -102,7 +102,7 @@ func (n *Node) handleHeartbeat(address string, heartbeat *wire.Heartbeat) {
 	}
 	n.workers.runIfResponsive(address, func() {
 		reply.Load, reply.SlotDelay = n.getLoad(), n.getSlotDelay(address)
-		reply.Store, reply.HasUnwrittenCopies = n.store.GetStatus(), n.archive.HasUnwrittenCopies()
+		reply.Store = n.store.GetStatus()
 		if link := n.gateways.Get(address); link != nil {
 			reply.RoomVersions = link.takeRoomVersions()
 			reply.DataDemand = n.data.getBudget().GetDemand()

@@ -67,6 +67,8 @@ func (l *lookup) readHeader() {
 		case err != nil:
 			l.node.logger.Debug("room lookup failed", "room", l.request.Room, "error", err)
 			l.finish(wire.Location{})
+		case l.checkEvidence():
+			l.finish(wire.Location{})
 		case owner.Address != "" && owner.Epoch > l.request.LostEpoch:
 			l.finish(wire.Location{Owner: owner})
 		default:
@@ -125,39 +127,16 @@ func (l *lookup) handleHolding(address string, owner roster.Grant) {
 	}
 }
 
-// isCopyAwaited reports whether a claim could override a later state of the room, which an unreachable node holds.
-func (l *lookup) isCopyAwaited() bool {
-	evidence := l.node.getAwaitedEvidence(l.request.Room)
-	if !l.request.HasWaitedForCopy {
-		evidence = evidence.Merge(l.request.Evidence).Merge(roster.Evidence{MemberID: protocol.MemberID(l.request.MinVersion)})
-	}
-	return l.header.IsBehind(evidence) || l.header.IsIncomplete && evidence.MemberID != 0
-}
-
-// reportAbsence answers members whose room is gone. If that reveals a loss, the floor records it first.
+// reportAbsence answers members whose room is gone.
 func (l *lookup) reportAbsence() {
-	evidence := l.request.Evidence
-	absence := &wire.Absence{LocateID: l.request.ID, DeletedVersion: l.header.GetDeletedVersion(uint64(evidence.MemberID))}
-	if !l.header.IsBehind(evidence) || uint64(evidence.MemberID) <= l.header.Floors.Lost.Version {
-		l.finish(wire.Location{Absence: absence})
-		return
-	}
-	l.node.store.RaiseFloor(roster.Floor{Version: uint64(evidence.MemberID)})
-	roster.RaiseLossFloor(l.node.store, l.node.store.GetLossFloor(), func(err error) {
-		if err != nil {
-			absence = nil
-		}
-		l.finish(wire.Location{Absence: absence})
-	})
+	deletedVersion := l.header.GetDeletedVersion(uint64(l.request.Evidence.MemberID))
+	l.finish(wire.Location{Absence: &wire.Absence{LocateID: l.request.ID, DeletedVersion: deletedVersion}})
 }
 
 func (l *lookup) claimRoom() {
 	n := l.node
 	l.queried = nil
 	switch {
-	case l.isCopyAwaited():
-		l.finish(wire.Location{IsCopyAwaited: true})
-		return
 	case !l.header.IsStored() && l.request.HasNoJoin:
 		l.reportAbsence()
 		return

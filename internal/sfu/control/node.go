@@ -5,10 +5,10 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/generation"
 	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/placement"
 	"github.com/curvato/steadycall/internal/cluster/registry"
-	"github.com/curvato/steadycall/internal/cluster/restoration"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/store"
@@ -40,6 +40,8 @@ type Config struct {
 	Candidates []mediaplane.Candidate
 	// Fingerprint is that of the DTLS certificate: "sha-256 AB:CD:...".
 	Fingerprint string
+	// ExpectsData makes an empty store a loss, and never a first installation.
+	ExpectsData bool
 	// MaxParticipants is the admission limit; 0 derives it from the worker count.
 	MaxParticipants int
 	// EgressLimit caps the node's total egress; 0 means no limit.
@@ -86,8 +88,7 @@ type Node struct {
 	ownerWatches sorted.Map[string, *ownerWatch]
 	gateways     sorted.Map[string, *gatewayLink]
 	lookups      map[string]*lookup
-	archive      *restoration.Archive
-	copies       copyHandover
+	archive      *generation.Archive
 	dismissals   dismissals
 	// queriedOwners holds, by room, the owners that the latest step of the scan has asked.
 	queriedOwners map[string]roster.Grant
@@ -156,8 +157,8 @@ func New(config Config) *Node {
 	n.replays = newReplayQueue(n.loop)
 	n.workers = newWorkerPool(n)
 	n.peers = &peerSet{node: n, assignedCounts: [wire.MaxStandbys]map[string]int{{}, {}}, cutOffExpiryTimes: map[string]eventloop.Time{}}
-	n.registry = registry.WatchCell(n.store, n.logger, config.Address, n.handleRegistryChange)
 	n.retirements = registry.NewRetirements(n.loop, n.store, n.handleRetirement)
+	n.registry = registry.WatchCell(n.store, n.logger, config.Address, n.handleRegistryChange)
 	n.maintenanceTimer = n.loop.RunAfter(maintenanceInterval, n.runMaintenance)
 	n.startCleanup()
 	return n

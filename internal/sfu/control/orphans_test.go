@@ -1,27 +1,25 @@
 package control_test
 
 import (
-	"reflect"
 	"testing"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
-	"github.com/curvato/steadycall/internal/cluster/store/memstore"
 	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 )
 
-func TestRoomThatItsOwnerHasForgottenIsAdopted(t *testing.T) {
+func TestUnreportedRoomEnds(t *testing.T) {
 	c := controltest.New(t, controltest.Options{})
 	member := c.StartRoom(room, 1)[0]
 	image := c.Database.Clone()
 	member.Leave()
 	// Every copy expires.
-	c.Loop.RunFor(roster.Retention)
+	c.Loop.RunFor(roster.Retention + 30*time.Second)
 	loseStore(c, image)
-	c.WaitUntil(2*time.Minute, "the member has timed out", func() bool { return len(c.ReadRoster(room).Members) == 0 })
+	c.WaitUntil(time.Second, "the room has ended", func() bool { return len(c.ReadRoster(room).Members) == 0 })
 	if version := c.ReadRoster(room).Version; version <= member.RosterVersion {
-		t.Fatalf("the timeout has version %d, expected more than the %d of the lost leave", version, member.RosterVersion)
+		t.Fatalf("the room has version %d, expected more than the %d of the lost leave", version, member.RosterVersion)
 	}
 }
 
@@ -34,24 +32,6 @@ func TestScanLeavesRoomOfUnreachableOwner(t *testing.T) {
 	c.Loop.RunFor(3 * time.Minute)
 	checkTakeoverCount(t, c, 0)
 	checkSessionCount(t, clients, 1)
-}
-
-func TestLogOfEndedRoomOutlivesSuccessiveCrashes(t *testing.T) {
-	for _, nodeCount := range []int{3, 6} {
-		c := controltest.New(t, controltest.Options{NodeCount: nodeCount})
-		c.StartRoom(room, 1)[0].Leave()
-		c.Loop.RunFor(10 * time.Second)
-		expected := c.ReadRoster(room)
-		for _, node := range c.Nodes {
-			node.Restart()
-			c.Loop.RunFor(5 * time.Second)
-		}
-		loseStore(c, memstore.New())
-		c.Loop.RunFor(time.Second)
-		if actual := c.ReadRoster(room); !reflect.DeepEqual(actual, expected) {
-			t.Fatalf("with %d nodes the roster is %+v, expected %+v", nodeCount, actual, expected)
-		}
-	}
 }
 
 // checkTimeoutAfterOwnerFailure pauses the owner delay after its only client has exited.

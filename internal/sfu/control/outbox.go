@@ -46,7 +46,9 @@ type RoomEvent struct {
 	Kind          RoomEventKind `json:"kind"`
 	Room          string        `json:"room"`
 	RosterVersion uint64        `json:"rosterVersion"`
-	Time          time.Time     `json:"time"`
+	// Generation is the store's. A RosterVersion can repeat in another one.
+	Generation string    `json:"generation"`
+	Time       time.Time `json:"time"`
 	// Member is nil for the room's own events.
 	Member *protocol.Member     `json:"member,omitempty"`
 	Reason protocol.LeaveReason `json:"reason,omitempty"`
@@ -146,6 +148,7 @@ func (o *outbox) queueEvent(kind RoomEventKind, change *roster.Change, member *p
 	o.queue = append(o.queue, queuedEvent{RoomEvent{
 		ID: hex.EncodeToString(digest[:16]), Kind: kind, Room: o.room.key.Name, RosterVersion: change.Version,
 		Time: change.Time.ToStandard().UTC(), Member: member, Reason: change.Reason,
+		Generation: o.room.node.store.GetOpenRecord().ID,
 	}, o.room.node.monitor.GetRunningTime()})
 }
 

@@ -1,6 +1,9 @@
 package control
 
 import (
+	"errors"
+
+	"github.com/curvato/steadycall/internal/cluster/generation"
 	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/store"
@@ -41,10 +44,14 @@ func (n *Node) registerSelf() {
 	}
 	n.isRegistering = true
 	n.store.GetUnguarded().Execute(n.registry.NewPutTransaction(n.self), func(_ store.Result, err error) {
-		if err != nil {
+		delay := registrationDelay
+		if errors.Is(err, generation.ErrPending) {
+			// The store is about to get its generation.
+			delay = roster.RetryInterval
+		} else if err != nil {
 			n.logger.Warn("registration failed", "error", err)
 		}
-		n.loop.RunAfter(registrationDelay, func() {
+		n.loop.RunAfter(delay, func() {
 			n.isRegistering = false
 			n.registerSelf()
 		})

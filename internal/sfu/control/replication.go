@@ -41,9 +41,7 @@ type standbyLink struct {
 	// changeDueTime is when changedIDs must be sent to a standby of the second rank.
 	changeDueTime eventloop.Time
 	rosterCursor  roster.DeltaCursor
-	// endSequence is that of the latest message with a change that leaves the room empty, or 0.
-	endSequence uint64
-	data        standbyData
+	data          standbyData
 	// isAdopted means that the standby's grant is from the previous owner.
 	isAdopted bool
 	waiters   []ackWaiter
@@ -192,7 +190,7 @@ func (l *standbyLink) sendChanges() {
 		l.takeChanges(message)
 	}
 	l.takeRosterDelta(message)
-	message.IsAckOptional = l.ackedSequence >= max(l.snapshotSequence, l.endSequence) && len(l.waiters) == 0 && l.ackedVersion >= r.rosterVersion
+	message.IsAckOptional = l.ackedSequence >= l.snapshotSequence && len(l.waiters) == 0 && l.ackedVersion >= r.rosterVersion
 	r.node.send(l.Address, &wire.Envelope{Replication: message})
 }
 

@@ -104,14 +104,13 @@ func TestJoinsAndReadsWaitForTheOnlyNodeWithACopy(t *testing.T) {
 	checkRoomWorks(t, c, append(clients, newcomer))
 }
 
-func TestRestorationEndsWithoutFailedNode(t *testing.T) {
+func TestGenerationOpensWithoutARetiredNode(t *testing.T) {
 	for _, test := range []struct {
-		name    string
-		fail    func(*process)
-		timeout time.Duration
+		name string
+		fail func(*process)
 	}{
-		{"exited", (*process).Kill, time.Second},
-		{"silent", func(p *process) { p.SetPaused(true) }, 31 * time.Second},
+		{"exited", (*process).Kill},
+		{"silent", func(p *process) { p.SetPaused(true) }},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			c := controltest.New(t, controltest.Options{})
@@ -121,7 +120,9 @@ func TestRestorationEndsWithoutFailedNode(t *testing.T) {
 			c.IsStoreDown = true
 			test.fail(owner)
 			loseStore(c, memstore.New())
-			c.Loop.RunFor(test.timeout)
+			c.RetireNodes(owner)
+			c.Loop.RunFor(time.Second)
+			expected.Generation = c.ReadGeneration().ID
 			if actual, err := readThroughGateway(c, c.Gateways[0]); err != nil || !reflect.DeepEqual(actual, expected) {
 				t.Fatalf("roster is %+v with error %v, expected %+v", actual, err, expected)
 			}
@@ -136,7 +137,7 @@ func TestStandbyRestoresLogOfEndedRoom(t *testing.T) {
 	clients := c.StartRoom(room, 1)
 	owner, _ := c.GetRoles(room)
 	clients[0].Leave()
-	c.Loop.RunFor(time.Minute)
+	c.Loop.RunFor(roster.Retention - 5*time.Second)
 	expected := c.ReadRoster(room)
 	owner.Kill()
 	loseStore(c, memstore.New())
@@ -195,23 +196,5 @@ func TestRollbackToHigherRevisionIsNoticed(t *testing.T) {
 	c.Loop.RunFor(time.Second)
 	if actual := c.ReadRoster(room); !reflect.DeepEqual(actual, expected) {
 		t.Fatalf("roster has version %d, expected the content of %d", actual.Version, expected.Version)
-	}
-}
-
-func TestLogOfEndedRoomOutlivesRollingRestart(t *testing.T) {
-	c := controltest.New(t, controltest.Options{})
-	c.StartRoom(room, 1)[0].Leave()
-	c.Loop.RunFor(10 * time.Second)
-	expected := c.ReadRoster(room)
-	for _, node := range c.Nodes {
-		node.Run(func() { node.Node.Drain(func() {}) })
-		c.Loop.RunFor(2 * time.Second)
-		node.Restart()
-		c.Loop.RunFor(2 * time.Second)
-	}
-	loseStore(c, memstore.New())
-	c.Loop.RunFor(time.Second)
-	if actual := c.ReadRoster(room); !reflect.DeepEqual(actual, expected) {
-		t.Fatalf("roster is %+v, expected %+v", actual, expected)
 	}
 }

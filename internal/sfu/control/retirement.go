@@ -8,6 +8,7 @@ import (
 // handleRetirement is called when n.retirements learns that process can serve no client any more.
 func (n *Node) handleRetirement(process registry.Process) {
 	n.logger.Debug("node is retired", "address", process.Address, "incarnation", process.Incarnation)
+	n.store.HandleRetirement()
 }
 
 // retireSelf stores the node's exit. Without a store, the peers that hear the announcement do so later.

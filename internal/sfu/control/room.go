@@ -227,9 +227,7 @@ func (r *room) isEmpty() bool {
 
 // release gives up an empty room. Its log stays in the store, to answer delayed retries.
 func (r *room) release() {
-	holders := r.listCurrentHolders()
 	r.close(roster.Grant{}, 0)
-	r.node.removeOutdatedHolders(r.key.Name, holders)
 	r.writer.HandleCommit, r.writer.HandleFenced = nil, func(roster.Grant) {}
 	r.deleteData()
 	r.writer.StageRelease()

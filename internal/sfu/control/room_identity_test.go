@@ -142,7 +142,7 @@ func TestRestoredBackupIssuesNoNumberAgain(t *testing.T) {
 	lost, lostInOtherRoom := c.NewClient(room).Start(), c.StartRoom("later", 1)[0]
 	c.Loop.RunFor(time.Second)
 	image := memstore.New()
-	if _, err := backup.Restore(newExecutor(image), &file, nil); err != nil {
+	if _, err := backup.Restore(newExecutor(image), &file); err != nil {
 		t.Fatal(err)
 	}
 	restartWithStore(c, image)

@@ -202,6 +202,7 @@ func TestResumeTokenOfDeletedRoomOpensNoNewerMember(t *testing.T) {
 	c.Loop.RunFor(roster.Retention + 2*time.Minute)
 	// An older program leaves no floor.
 	c.Database.Apply(store.Transaction{Then: []store.Operation{schema.NewPrefixOperation(store.Delete, schema.FloorPrefix)}})
+	restartWithStore(c, c.Database.Clone())
 	if successor := c.StartRoom(room, 1)[0]; successor.MemberID != former.MemberID {
 		t.Fatalf("member ID is %d, expected the deleted room to start again at %d", successor.MemberID, former.MemberID)
 	}
@@ -225,8 +226,8 @@ func TestStoreReturnsToItsInitialSize(t *testing.T) {
 	c.Loop.RunFor(4 * time.Minute)
 	c.RetireNodes(c.Nodes[0])
 	c.Loop.RunFor(roster.Retention + 5*time.Minute)
-	if count := c.Database.GetKeyCount(); count != 6+5+1 {
-		t.Fatalf("store has %d keys, expected only the node key and the ring key of 2 live nodes and a retired one, the clock, and the floors of 5 buckets", count)
+	if count := c.Database.GetKeyCount(); count != 6+5+2 {
+		t.Fatalf("store has %d keys, expected only the node key and the ring key of 2 live nodes and a retired one, the clock, the generation, and the floors of 5 buckets", count)
 	}
 }
 

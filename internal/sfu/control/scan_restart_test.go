@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/schema"
-	"github.com/curvato/steadycall/internal/cluster/store/memstore"
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -41,13 +39,6 @@ func newClusterAfterRemovals(t *testing.T, delay time.Duration) *cluster {
 	return c
 }
 
-func checkRevocationsSurviveLossOfStore(t *testing.T, c *cluster) {
-	t.Helper()
-	loseStore(c, memstore.New())
-	c.Loop.RunFor(10 * time.Second)
-	checkKeyCount(t, c, schema.RemovalPrefix, scannedRoomCount)
-}
-
 func TestRevocationsHaveCopiesSoonAfterAllNodesRestart(t *testing.T) {
 	for _, outageDuration := range []time.Duration{0, 12 * time.Second} {
 		t.Run(fmt.Sprint("store outage of ", outageDuration), func(t *testing.T) {
@@ -60,7 +51,7 @@ func TestRevocationsHaveCopiesSoonAfterAllNodesRestart(t *testing.T) {
 			c.Loop.RunFor(15 * time.Second)
 			c.Nodes[0].Kill()
 			c.Nodes[1].Kill()
-			checkRevocationsSurviveLossOfStore(t, c)
+			checkRevocationsSurviveLossOfStore(t, c, c.Nodes[:2]...)
 		})
 	}
 }
@@ -166,7 +157,6 @@ func TestScanLoadsTheRevocationsOfUnreleasedRoomsWhoseHoldersHaveCrashed(t *test
 }
 
 func TestRevocationsHaveCopiesSoonAfterTheirHoldersCrashWhileTheScanningNodeRuns(t *testing.T) {
-	expectedfailure.Mark(t, "a node that keeps running finds a room without a holder only in its scan, which takes a minute")
 	c := newClusterAfterHoldersRestart(t)
 	c.Loop.RunFor(15 * time.Second)
 	checkRevocationsSurviveLossOfStore(t, c)
@@ -178,7 +168,6 @@ func TestJoinsSurviveInAStandbyThatScannedWhileItReachedNoPeer(t *testing.T) {
 			c := newClusterWithRevocations(t)
 			survivor, others := c.Nodes[nodeIndex], slices.Delete(slices.Clone(c.Nodes), nodeIndex, nodeIndex+1)
 			survivor.Restart()
-			// The node loads its share 5 s after its start, which is during the outage.
 			outageTime := c.Loop.Now().Add(4700 * time.Millisecond)
 			c.Loop.RunFor(2 * time.Second)
 			joinScannedRooms(c)
@@ -196,7 +185,7 @@ func TestJoinsSurviveInAStandbyThatScannedWhileItReachedNoPeer(t *testing.T) {
 			for _, other := range others {
 				other.Kill()
 			}
-			checkRevocationsSurviveLossOfStore(t, c)
+			checkRevocationsSurviveLossOfStore(t, c, others...)
 			if actual, expected := countScannedMembers(c), 3*scannedRoomCount; actual != expected {
 				t.Fatalf("the restored rooms have %d members, expected %d", actual, expected)
 			}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -73,12 +72,14 @@ func TestScanAdoptsAStaleCopyWhoseLastHoldersHaveExited(t *testing.T) {
 	for _, test := range []struct {
 		isRestarted bool
 		timeout     time.Duration
-	}{{true, 4 * time.Minute}, {false, 12 * time.Minute}} {
+	}{{true, 4 * time.Minute}, {false, 4 * time.Minute}} {
 		t.Run(fmt.Sprint("restarted ", test.isRestarted), func(t *testing.T) {
 			c, holders := restoreStaleCopy(t)
 			for _, holder := range holders {
 				if holder.Kill(); test.isRestarted {
 					holder.Restart()
+				} else {
+					c.RetireNodes(holder)
 				}
 			}
 			c.WaitUntil(test.timeout, "the member has timed out", func() bool {
@@ -90,7 +91,6 @@ func TestScanAdoptsAStaleCopyWhoseLastHoldersHaveExited(t *testing.T) {
 }
 
 func TestRevocationSurvivesAJoinWhileTheLastHoldersArePaused(t *testing.T) {
-	expectedfailure.Mark(t, "no gateway awaits an ended room, so a join claims the stale copy with a higher epoch")
 	c, holders := restoreStaleCopy(t)
 	c.NewClient(room).Start()
 	c.Loop.RunFor(30 * time.Second)

@@ -14,8 +14,10 @@ const maxRecentTakeovers = 1024
 // Status is a snapshot of a Node.
 type Status struct {
 	// IsReady means that the node is registered, is not draining, and reaches the store, a gateway and its clients if its peers do.
-	IsReady    bool
-	IsDraining bool
+	IsReady bool
+	// GenerationWait is empty unless joins wait after a loss of the store.
+	GenerationWait string `json:",omitempty"`
+	IsDraining     bool
 	// ParticipantCount counts the members of OwnedRooms.
 	ParticipantCount int
 	Load             wire.Load
@@ -86,8 +88,9 @@ func (n *Node) measureCoverage() *wire.Coverage {
 // GetStatus returns a snapshot.
 func (n *Node) GetStatus() Status {
 	status := Status{
-		IsReady:    n.isRegistered() && n.drain == nil && !n.storePath.isIsolated && !n.isUnserved() && !n.mediaFault.isOutOfService,
-		IsDraining: n.drain != nil, ParticipantCount: n.participantCount, Load: n.getLoad(), CPUUtilization: n.workers.utilization,
+		GenerationWait: n.store.DescribeWait(),
+		IsReady:        n.isRegistered() && n.drain == nil && !n.storePath.isIsolated && !n.isUnserved() && !n.mediaFault.isOutOfService,
+		IsDraining:     n.drain != nil, ParticipantCount: n.participantCount, Load: n.getLoad(), CPUUtilization: n.workers.utilization,
 		TakeoverCount: n.takeovers.takeoverCount, HandoverCount: n.takeovers.handoverCount,
 		RefusalCount: n.refusalCount, RejoinCount: n.rejoinCount, EventCounters: n.eventCounters,
 		RecentTakeovers: slices.Clone(n.takeovers.recent), Workers: slices.Clone(n.workers.replies),

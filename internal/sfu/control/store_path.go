@@ -62,9 +62,7 @@ func (p *storePath) reportLoad(load *wire.Load) {
 // checkIsolation probes a store that has failed, and compares the result with the peers'.
 func (p *storePath) checkIsolation() {
 	n, now := p.node, p.node.monitor.GetRunningTime()
-	// A restoration suspends the scan, which otherwise samples the store.
-	isIdle := n.store.IsRestoring() && n.loop.Now().Sub(p.replyTime) > storeIsolationTimeout
-	if !p.isProbing && (p.failureStartTime != 0 || isIdle) {
+	if !p.isProbing && p.failureStartTime != 0 {
 		p.isProbing = true
 		p.readProbeKey(func(error) { p.isProbing = false })
 	}
@@ -79,7 +77,7 @@ func (p *storePath) checkIsolation() {
 	}
 }
 
-// readProbeKey samples the store, during a restoration too. The reply reveals a loss before done is called.
+// readProbeKey samples the store, while the generation waits too. The reply reveals a loss before done is called.
 func (p *storePath) readProbeKey(done func(error)) {
 	read := store.Transaction{Then: []store.Operation{{Kind: store.Get, Key: schema.ProbeKey}}}
 	p.node.store.GetUnguarded().Execute(read, func(_ store.Result, err error) { done(err) })

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/curvato/steadycall/internal/cluster/restoration"
+	"github.com/curvato/steadycall/internal/cluster/generation"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/media/profile"
@@ -125,7 +125,7 @@ func (r *room) claimHeader() {
 			retry(err)
 		case inherited.IsLostFrom(header):
 			r.reportLoss()
-			retry(restoration.ErrPending)
+			retry(generation.ErrPending)
 		case !header.HasHolder(grant):
 			r.handleOwnDrop(header.Owner)
 		default:

@@ -70,6 +70,11 @@ func StartFaults(config FaultConfig) *FaultInjector {
 // GetFaults returns the faults so far, and the first error of one that could not be applied or undone.
 func (i *FaultInjector) GetFaults() ([]checker.Fault, error) { return i.records, i.err }
 
+// HasPermanentFault reports whether the process with name has a fault from which the plan does not recover it.
+func (i *FaultInjector) HasPermanentFault(name string) bool {
+	return i.active[name] != nil && i.active[name].RecoverAfter == 0
+}
+
 func (i *FaultInjector) injectFault(fault scenario.Fault) {
 	_, isRegion := fault.Target.GetRegion()
 	isGroup := isRegion || fault.Target == scenario.TargetAllStores || fault.Target == scenario.TargetRandomZone

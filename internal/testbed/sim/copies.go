@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/testbed/harness"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
@@ -51,10 +53,13 @@ func (t *copyTracker) listLatestVersions() []uint64 {
 	}
 	versions := make([]uint64, len(t.plan.Rooms))
 	for index, room := range t.plan.Rooms {
-		stored := harness.ReadFinalRoster(room, t.getElapsed, func(transaction store.Transaction) (store.Result, error) {
-			return t.store.database.Apply(transaction), nil
-		})
-		versions[index] = max(stored.Version, heldVersions[room.Name])
+		// A disk from before a loss is no copy, since nothing proves it current. Only a node's report makes it one again.
+		read := store.Transaction{Then: []store.Operation{{Kind: store.Get, Key: schema.GetHeaderKey(room.Name)}}}
+		versions[index] = heldVersions[room.Name]
+		if entries := t.store.database.Apply(read).Entries[0]; len(entries) > 0 && entries[0].Revision > t.store.lossRevision {
+			header, _ := schema.Decode[roster.Header](entries[0])
+			versions[index] = max(versions[index], header.Version)
+		}
 	}
 	return versions
 }

@@ -98,7 +98,7 @@ func (s *simulation) startInstance(process *process) {
 	if process.role == harness.RoleGateway {
 		i.gateway = gateway.New(gateway.Config{
 			Loop: i.loop, Network: i, Store: storeClient, Random: s.forkRandom(), Logger: logger, Keyring: s.keyring,
-			MaxConnections: gateway.DefaultMaxConnections,
+			MaxConnections: gateway.DefaultMaxConnections, ExpectsData: s.isInstalled(),
 		})
 		i.handler = i.gateway
 	} else {
@@ -111,7 +111,7 @@ func (s *simulation) startInstance(process *process) {
 			Loop: i.loop, Network: i, Store: storeClient, Workers: workerSet{i}, Random: s.forkRandom(), Logger: logger,
 			Name: process.name, Address: process.name, Zone: process.zone, Fingerprint: fingerprint,
 			Candidates:      []mediaplane.Candidate{{Address: process.mediaAddress, Protocol: ice.ProtocolUDP}},
-			MaxParticipants: cluster.NodeMaxParticipants, EgressLimit: cluster.NodeEgress,
+			MaxParticipants: cluster.NodeMaxParticipants, EgressLimit: cluster.NodeEgress, ExpectsData: s.isInstalled(),
 			DataRates: datalog.Rates{BytesPerSecond: cluster.DataBytesPerSecond},
 		})
 		i.handler = i.node

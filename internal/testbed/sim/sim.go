@@ -118,6 +118,7 @@ func (s *simulation) runPlan(ctx context.Context) (*checker.Run, error) {
 	faultLoop := eventloop.New(s.scheduler.Now())
 	copies, requests := &copyTracker{simulation: s, destroyedRooms: map[int]time.Duration{}}, s.startRequests()
 	injector := harness.StartFaults(harness.FaultConfig{Loop: faultLoop, Start: startTime, Plan: s.plan, Cluster: copies, ReadClock: faultLoop.Now})
+	s.startOperator(injector)
 	defaultThreadCount := min(runtime.GOMAXPROCS(0), 1+len(s.plan.Participants)/participantsPerThread)
 	pool := newThreadPool(min(cmp.Or(s.options.ThreadCount, defaultThreadCount), len(s.partitions)))
 	defer pool.close()

@@ -43,6 +43,8 @@ type storeCluster struct {
 	// rollbackImage is the database of scenario.RollbackAge before the latest rollback.
 	rollbackImage *memstore.Database
 	hasLostData   bool
+	// lossRevision is the revision with which the store continued after its latest loss.
+	lossRevision int64
 	// electionTime is when the members that miss a leader elect one, or Never.
 	electionTime eventloop.Time
 }
@@ -88,7 +90,7 @@ func (c *storeCluster) handleFault(member *process) {
 	if !slices.ContainsFunc(c.states, func(state memberState) bool { return state.staleDisk == nil }) {
 		best := slices.MaxFunc(c.states, func(a, b memberState) int { return cmp.Compare(a.staleDisk.GetRevision(), b.staleDisk.GetRevision()) })
 		c.database.Restore(best.staleDisk)
-		c.hasLostData = true
+		c.hasLostData, c.lossRevision = true, c.database.GetRevision()
 	}
 }
 

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"encoding/json"
+	"maps"
 	"strings"
 	"testing"
 
@@ -17,8 +18,8 @@ func TestNoFlippedBitChangesTheRestoredStore(t *testing.T) {
 	for bit := range 8 * len(expected) {
 		damaged, target := []byte(expected), newExecutor(0, "")
 		damaged[bit/8] ^= 1 << (bit % 8)
-		count, err := Restore(target, strings.NewReader(string(damaged)), nil)
-		if entries, _ := readEntries(target); err == nil && saveToString(t, target) != expected || err != nil && len(entries) > 0 {
+		count, err := Restore(target, strings.NewReader(string(damaged)))
+		if entries, _ := readEntries(target); err == nil && !maps.Equal(readValues(target), readValues(source)) || err != nil && len(entries) > 0 {
 			t.Fatalf("restored %d keys with error %v from %s", count, err, damaged)
 		}
 	}
@@ -38,7 +39,7 @@ func TestBackupWithoutChecksumIsDecodedBeforeItIsRestored(t *testing.T) {
 	} {
 		content, _ := json.Marshal(archive{Format: formatVersion, Values: map[string][]byte{test.key: test.value}})
 		// An editor may add a byte order mark and CRLF.
-		if _, err := Restore(newExecutor(0, ""), strings.NewReader("\uFEFF"+string(content)+"\r\n"), nil); (err == nil) != test.isValid {
+		if _, err := Restore(newExecutor(0, ""), strings.NewReader("\uFEFF"+string(content)+"\r\n")); (err == nil) != test.isValid {
 			t.Errorf("key %q with value %q: error is %v, expected isValid %t", test.key, test.value, err, test.isValid)
 		}
 	}

@@ -3,13 +3,11 @@
 package backup
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/schema"
@@ -24,6 +22,7 @@ type Executor func(store.Transaction) (store.Result, error)
 
 // snapshot is every key of the store at one revision.
 type snapshot struct {
+	storeID  uint64
 	revision int64
 	entries  []store.Entry
 }
@@ -34,15 +33,18 @@ func readSnapshot(execute Executor, conditions ...store.Condition) (snapshot, er
 	if err != nil {
 		return snapshot{}, fmt.Errorf("read the store: %w", err)
 	}
-	return snapshot{result.Revision, slices.Concat(result.Entries...)}, nil
+	return snapshot{result.StoreID, result.Revision, slices.Concat(result.Entries...)}, nil
 }
 
-// listSavedEntries omits data messages, and the keys that belong to one run of a backup, a restore or a drain.
+// listSavedEntries omits data messages, and the keys that belong to running processes.
 func (s snapshot) listSavedEntries() []store.Entry {
-	return slices.DeleteFunc(slices.Clone(s.entries), func(entry store.Entry) bool {
-		return entry.Key == schema.BackupFloorKey || strings.HasPrefix(entry.Key, schema.BackupRequestPrefix) ||
-			strings.HasPrefix(entry.Key, schema.CopyRequestPrefix) || roster.IsMessageKey(entry.Key)
-	})
+	return slices.DeleteFunc(slices.Clone(s.entries), func(entry store.Entry) bool { return !isSaved(entry.Key) })
+}
+
+func isSaved(key string) bool {
+	return !roster.IsMessageKey(key) && !slices.ContainsFunc([]string{
+		schema.NodePrefix, schema.RingPrefix, schema.RenewalPrefix, schema.BackupRequestPrefix, schema.BackupFloorKey, schema.WaitingGenerationKey,
+	}, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
 }
 
 func readEntries(execute Executor) ([]store.Entry, error) {
@@ -66,47 +68,4 @@ func writeArchive(entries []store.Entry, output io.Writer) (keyCount int, err er
 	}
 	saved.Checksum = saved.computeChecksum()
 	return len(entries), json.NewEncoder(output).Encode(saved)
-}
-
-// Restore writes the keys of a backup and returns their number. The store must be
-// empty, or hold only what an interrupted Restore of the same backup has written. history may be nil.
-func Restore(execute Executor, input io.Reader, history *History) (keyCount int, err error) {
-	saved, floor, err := readArchive(input)
-	if err != nil {
-		return 0, err
-	}
-	entries, err := readEntries(execute)
-	if err != nil {
-		return 0, err
-	}
-	// An older program saves this key too. floor includes it.
-	delete(saved.Values, schema.BackupFloorKey)
-	keyCount = len(saved.Values)
-	for _, entry := range entries {
-		if value, isSaved := saved.Values[entry.Key]; !isSaved || !bytes.Equal(value, entry.Value) {
-			return 0, fmt.Errorf("the store is not empty: key %q differs from the backup", entry.Key)
-		}
-		delete(saved.Values, entry.Key)
-	}
-	var writes []store.Operation
-	for key, value := range saved.Values {
-		writes = append(writes, store.Operation{Kind: store.Put, Key: key, Value: value})
-	}
-	// Versions, member IDs and epochs may have been issued since the backup. Each batch
-	// writes the floor, so that its revision tells the restored keys from later ones.
-	floor = floor.AddRestoreMargin(time.Now())
-	if history != nil {
-		if floor, err = history.raiseFloor(floor, time.Now()); err != nil {
-			return 0, err
-		}
-	}
-	floorPut := schema.NewPut(schema.BackupFloorKey, floor)
-	for isFirst := true; isFirst || len(writes) > 0; isFirst = false {
-		count := min(len(writes), store.MaxOperations-1)
-		if _, err := execute(store.Transaction{Then: append(writes[:count:count], floorPut)}); err != nil {
-			return 0, fmt.Errorf("the restore is incomplete, run it again: %w", err)
-		}
-		writes = writes[count:]
-	}
-	return keyCount, nil
 }

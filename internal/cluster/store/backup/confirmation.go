@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/generation"
 	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/schema"
@@ -16,7 +18,7 @@ import (
 )
 
 const (
-	// confirmationTimeout outlasts a restoration that awaits no silent node.
+	// confirmationTimeout outlasts a generation that awaits no lost node.
 	confirmationTimeout = 10 * time.Second
 	// reconnectionTime is how long running processes take to find a store that has just started, and to check its revision.
 	reconnectionTime = 2 * time.Second
@@ -48,7 +50,7 @@ func readConfirmed(execute Executor) (snapshot, error) {
 	}
 	// A key that stays behind is harmless.
 	defer func() {
-		_, _ = execute(store.Transaction{Then: []store.Operation{{Kind: store.Delete, Key: key}, {Kind: store.Delete, Key: key + schema.BackupRefusalSuffix}}})
+		_, _ = execute(store.Transaction{Then: []store.Operation{{Kind: store.Delete, Key: key}}})
 	}()
 	var stored snapshot
 	for deadline := time.Now().Add(confirmationTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
@@ -58,31 +60,31 @@ func readConfirmed(execute Executor) (snapshot, error) {
 			return stored, err
 		}
 	}
-	return snapshot{}, fmt.Errorf("%w, because %s", ErrUnconfirmed, readRefusalCause(execute, key, stored))
+	return snapshot{}, fmt.Errorf("%w, because %s", ErrUnconfirmed, readRefusalCause(execute))
 }
 
-// readRefusalCause returns why the request at requestKey has timed out. lastSnapshot is empty unless a gateway has confirmed it.
-func readRefusalCause(execute Executor, requestKey string, lastSnapshot snapshot) string {
-	result, err := execute(store.Transaction{Then: []store.Operation{
-		{Kind: store.Get, Key: schema.RestorationKey}, {Kind: store.Get, Key: requestKey + schema.BackupRefusalSuffix},
-	}})
-	if err != nil {
-		return "a read of the store failed: " + err.Error()
-	}
-	if len(result.Entries[0]) > 0 || lastSnapshot.isBeingRestored() {
+// readRefusalCause returns why a request has timed out.
+func readRefusalCause(execute Executor) string {
+	stored, err := readSnapshot(execute)
+	record, recordErr := generation.DecodeRecord(stored.listEntries(schema.GenerationKey))
+	nodes, nodesErr := registry.DecodeRecords(stored.listEntries(schema.NodePrefix))
+	switch err := cmp.Or(err, recordErr, nodesErr); {
+	case err != nil:
+		return err.Error()
+	case record.IsWaiting:
+		return "the generation is not open. " + strings.TrimSuffix(generation.DescribeWait(record, nodes), ".")
+	case stored.isBeingRestored():
 		return "the store has lost data, which the nodes are writing back"
+	default:
+		return fmt.Sprintf("no gateway that reaches the store and the nodes has answered within %s", confirmationTimeout)
 	}
-	if refusals, _ := schema.DecodeAll[string](result.Entries[1]); len(refusals) > 0 {
-		return refusals[0]
-	}
-	return fmt.Sprintf("no gateway that reaches the store and the nodes has answered within %s", confirmationTimeout)
 }
 
-// readWithoutConfirmation reports isComplete for the store of a cluster that cannot confirm: one
-// that has been drained, has not started since a restore, or runs an older program.
+// readWithoutConfirmation reports isComplete for the store of a cluster that cannot
+// confirm: one that has been drained, or has not started since a restore.
 func readWithoutConfirmation(execute Executor) (stored snapshot, isComplete bool, err error) {
 	// This read waits for the store. An immediate write could raise a lost revision before any process has seen it.
-	first, err := execute(store.Transaction{Then: []store.Operation{{Kind: store.Get, Key: schema.RestorationKey}}})
+	first, err := execute(store.Transaction{Then: []store.Operation{{Kind: store.Get, Key: schema.GenerationKey}}})
 	if err != nil {
 		return snapshot{}, false, fmt.Errorf("read the store: %w", err)
 	}
@@ -93,24 +95,13 @@ func readWithoutConfirmation(execute Executor) (stored snapshot, isComplete bool
 		if stored, err = readSnapshot(execute); err != nil || stored.isBeingRestored() {
 			return stored, false, err
 		}
-		nodeEntries, floors := stored.listEntries(schema.NodePrefix), stored.listEntries(schema.BackupFloorKey)
-		nodeEntries = slices.DeleteFunc(nodeEntries, func(entry store.Entry) bool {
-			node, err := schema.Decode[registry.Node](entry)
-			return err == nil && node.State != registry.StateActive
-		})
-		isRestored := len(floors) > 0 && !slices.ContainsFunc(nodeEntries, func(node store.Entry) bool { return node.Revision > floors[0].Revision })
-		if isRestored || len(nodeEntries) == 0 && len(stored.listEntries(schema.HeaderPrefix)) > 0 {
-			// A changed revision may be that of another disk, which the running processes have not checked yet.
-			if stored.revision == previousRevision {
-				return stored, true, nil
-			}
-			continue
-		}
-		nodes, err := schema.DecodeAll[registry.Node](nodeEntries)
-		if err != nil || len(nodes) == 0 || slices.ContainsFunc(nodes, func(node registry.Node) bool { return node.StoreFormat != 0 }) {
+		nodes, err := registry.DecodeRecords(stored.listEntries(schema.NodePrefix))
+		hasData := len(stored.listEntries(schema.HeaderPrefix))+len(stored.listEntries(schema.BackupFloorKey)) > 0
+		if err != nil || !hasData || slices.ContainsFunc(nodes, func(node *registry.Node) bool { return node.State == registry.StateActive }) {
 			return stored, false, err
 		}
-		if stored.revision >= previousRevision {
+		// A changed revision may be that of another disk, which the running processes have not checked yet.
+		if stored.revision == previousRevision {
 			return stored, true, nil
 		}
 	}
@@ -123,7 +114,7 @@ func (s snapshot) listEntries(prefix string) []store.Entry {
 
 // isBeingRestored reports whether nodes are writing back the store, or a single room.
 func (s snapshot) isBeingRestored() bool {
-	return len(s.listEntries(schema.RestorationKey)) > 0 || slices.ContainsFunc(s.listEntries(schema.HeaderPrefix), func(entry store.Entry) bool {
+	return len(s.listEntries(schema.WaitingGenerationKey)) > 0 || slices.ContainsFunc(s.listEntries(schema.HeaderPrefix), func(entry store.Entry) bool {
 		header, err := schema.Decode[roster.Header](entry)
 		return err == nil && header.IsIncomplete
 	})

@@ -12,11 +12,10 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 )
 
 // restoreFloor restores an archive of values into an empty store, and returns the backup floor.
-func restoreFloor(t *testing.T, values map[string][]byte, history *History) roster.Floor {
+func restoreFloor(t *testing.T, values map[string][]byte) roster.Floor {
 	t.Helper()
 	content, _ := json.Marshal(archive{Format: formatVersion, Values: values})
 	target := newExecutor(0, "")
@@ -29,7 +28,7 @@ func restoreFloor(t *testing.T, values map[string][]byte, history *History) rost
 			keys = append(keys, operation.Key)
 		}
 		return target(transaction)
-	}, strings.NewReader(string(content)), history)
+	}, strings.NewReader(string(content)))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -43,44 +42,26 @@ func restoreFloor(t *testing.T, values map[string][]byte, history *History) rost
 
 func TestRestoreRaisesBackupFloorThatTheFileContains(t *testing.T) {
 	saved := roster.Floor{Version: 1 << 31, Epoch: 300}
-	actual := restoreFloor(t, map[string][]byte{schema.BackupFloorKey: schema.Encode(schema.BaseFormat, saved)}, nil)
+	actual := restoreFloor(t, map[string][]byte{schema.BackupFloorKey: schema.Encode(schema.BaseFormat, saved)})
 	if actual.Version <= saved.Version || actual.Epoch <= saved.Epoch {
 		t.Fatalf("floor is %+v, expected it above %+v", actual, saved)
 	}
 }
 
 // restoreTwice restores one file at an interval of a minute. Its room's version is ahead of the clock.
-func restoreTwice(t *testing.T, history *History) (first, second roster.Floor) {
+func restoreTwice(t *testing.T) (first, second roster.Floor) {
 	t.Helper()
 	header := roster.Header{Room: "call", Version: 1 << 30, CreationTime: eventloop.Time(time.Now().UnixNano())}
 	values := map[string][]byte{schema.GetHeaderKey(header.Room): schema.Encode(schema.BaseFormat, header)}
-	first = restoreFloor(t, values, history)
+	first = restoreFloor(t, values)
 	time.Sleep(time.Minute)
-	return first, restoreFloor(t, values, history)
+	return first, restoreFloor(t, values)
 }
 
 func TestSecondRestoreOfOneFileSkipsMoreVersions(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if first, second := restoreTwice(t, nil); second.Version != first.Version+4*60 {
+		if first, second := restoreTwice(t); second.Version != first.Version+4*60 {
 			t.Fatalf("floors have versions %d and %d, expected 4 more for each second", first.Version, second.Version)
-		}
-	})
-}
-
-func TestSecondRestoreOfOneFileSkipsMoreEpochs(t *testing.T) {
-	checkSecondRestoreEpoch(t, newHistory(t))
-}
-
-func TestSecondRestoreWithoutHistorySkipsMoreEpochs(t *testing.T) {
-	expectedfailure.Mark(t, "without the file of the earlier restore, the epoch floor depends on the backup alone")
-	checkSecondRestoreEpoch(t, nil)
-}
-
-func checkSecondRestoreEpoch(t *testing.T, history *History) {
-	t.Helper()
-	synctest.Test(t, func(t *testing.T) {
-		if first, second := restoreTwice(t, history); second.Epoch <= first.Epoch {
-			t.Fatalf("floors have epochs %d and %d, expected the second to be higher", first.Epoch, second.Epoch)
 		}
 	})
 }

@@ -183,7 +183,9 @@ func (w *waiter) recoverStore(ctx context.Context, plan recovery.Plan, states []
 	logger, last := w.member.config.Logger, content.Entries[len(content.Entries)-1]
 	logger.Info("every member is waiting; continuing from their merged data", "term", last.Term, "index", last.Index)
 	if !plan.IsComplete {
-		logger.Error("too few disks have the latest data to prove it complete; writes that only absent disks hold are lost unless a node restores them")
+		logger.Error("too few disks have the latest data to prove it complete; writes that only absent disks hold are lost unless a node reports them")
+		// A new cluster ID starts a generation.
+		content.ClusterID = 0
 	}
 	for _, log := range plan.Superseded {
 		logger.Warn("a member's disk holds an earlier history, which is not used", "address", log.Address)

@@ -289,6 +289,7 @@ func (c *Client) handleMessage(message *protocol.ServerMessage) {
 			c.sendApplied(max(c.RosterVersion, message.Error.RosterVersion))
 			c.socket.Close()
 		}
+		c.renewRefusedToken(message.Error)
 		c.retryTime = c.heardTime.Add(time.Duration(message.Error.RetryAfterMillis) * time.Millisecond)
 	}
 }

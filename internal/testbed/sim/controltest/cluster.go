@@ -51,6 +51,8 @@ type Cluster struct {
 	// IsStoreDown makes every transaction time out without effect. With
 	// AreStoreRepliesLost they take effect and time out.
 	IsStoreDown, AreStoreRepliesLost bool
+	// ExpectsData is the setting store.expects_data, from each process's next start.
+	ExpectsData bool
 	// StoreReplyJitter is the longest random delay between a transaction and its reply.
 	StoreReplyJitter time.Duration
 	// WriteCount counts the transactions that changed the store.
@@ -120,7 +122,7 @@ func (c *Cluster) AddNode() *Process {
 			Name: cmp.Or(c.options.NodeName, p.Address), Address: p.Address, Zone: zone, Fingerprint: fingerprint,
 			Candidates:      []mediaplane.Candidate{{Address: address, Protocol: ice.ProtocolUDP}},
 			MaxParticipants: c.options.MaxParticipants, EgressLimit: c.options.EgressLimit,
-			PostRoomEvent: postRoomEvent, DataRates: c.options.DataRates,
+			PostRoomEvent: postRoomEvent, ExpectsData: c.ExpectsData, DataRates: c.options.DataRates,
 		})
 		i.handler = p.Node
 	})
@@ -131,7 +133,7 @@ func (c *Cluster) AddNode() *Process {
 func (c *Cluster) startGateway(i *instance) {
 	i.process.Gateway = gateway.New(gateway.Config{
 		Loop: i.loop, Network: i, Store: i, Random: c.forkRandom(), Logger: slog.New(slog.DiscardHandler), Keyring: c.Keyring,
-		MaxConnections: cmp.Or(c.options.MaxConnections, gateway.DefaultMaxConnections),
+		MaxConnections: cmp.Or(c.options.MaxConnections, gateway.DefaultMaxConnections), ExpectsData: c.ExpectsData,
 	})
 	i.handler = i.process.Gateway
 }

@@ -4,6 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/generation"
+	"github.com/curvato/steadycall/internal/cluster/schema"
+	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/gateway"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -31,4 +34,38 @@ func (c *Cluster) repeatOperation(description string, start func(*gateway.Gatewa
 		}
 		return hasSucceeded
 	})
+}
+
+// OpenGeneration does what an operator does when no process knows the earlier nodes.
+func (c *Cluster) OpenGeneration() {
+	c.t.Helper()
+	c.repeatOperation("open-generation", func(core *gateway.Gateway, done func(*protocol.Error)) {
+		core.OpenGeneration(func(_ gateway.GenerationStatus, err *protocol.Error) { done(err) })
+	})
+}
+
+// AcceptEarlierTokens ends the generation's refusal of earlier access tokens.
+func (c *Cluster) AcceptEarlierTokens() {
+	c.t.Helper()
+	c.repeatOperation("accept-earlier-tokens", func(core *gateway.Gateway, done func(*protocol.Error)) {
+		core.AcceptEarlierTokens(func(_ gateway.GenerationStatus, err *protocol.Error) { done(err) })
+	})
+}
+
+// ReadGeneration returns the stored record.
+func (c *Cluster) ReadGeneration() generation.Record {
+	c.t.Helper()
+	record, err := generation.DecodeRecord(c.Database.Apply(store.Transaction{Then: []store.Operation{{Kind: store.Get, Key: schema.GenerationKey}}}).Entries[0])
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return record
+}
+
+// renewRefusedToken does what an application does when a token that is still valid predates a loss of the store.
+func (c *Client) renewRefusedToken(refusal *protocol.Error) {
+	_, err := c.cluster.Keyring.VerifyAccessToken(c.Join.Token, c.cluster.Loop.Now().ToStandard())
+	if refusal.Code == protocol.ErrorTokenExpired && err == nil {
+		c.Join.Token = c.cluster.SignToken(c.Claims)
+	}
 }

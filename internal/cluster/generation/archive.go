@@ -1,0 +1,168 @@
+package generation
+
+import (
+	"log/slog"
+	"maps"
+	"slices"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
+)
+
+// maxWriteCount rooms are written at once. More end a report sooner, until the store's deadline is exceeded.
+const maxWriteCount = 16
+
+// Archive holds the latest committed state that a node has seen of each room that it holds or recently held.
+type Archive struct {
+	loop   *eventloop.Loop
+	logger *slog.Logger
+	copies map[string]*archivedCopy
+	// report is nil unless a generation waits.
+	report *report
+}
+
+type archivedCopy struct {
+	*roster.Copy
+	// usageTime is when the node last owned the room or stood by for it.
+	usageTime eventloop.Time
+	// retiredEpoch is the highest of the earlier rooms of this name.
+	retiredEpoch profile.Epoch
+}
+
+// report is the transfer of an Archive to one generation.
+type report struct {
+	target roster.ReportTarget
+	// unwritten holds the rooms that wait for one of the writeCount writes in progress to end.
+	unwritten  []string
+	writeCount int
+	// done is nil once it has been called.
+	done func()
+}
+
+// NewArchive returns an empty Archive.
+func NewArchive(loop *eventloop.Loop, logger *slog.Logger) *Archive {
+	return &Archive{loop: loop, logger: logger, copies: map[string]*archivedCopy{}}
+}
+
+// GetCopy returns the copy of room, or nil. The next ApplyDelta may modify it.
+func (a *Archive) GetCopy(room string) *roster.Copy {
+	if archived := a.copies[room]; archived != nil {
+		return archived.Copy
+	}
+	return nil
+}
+
+// IsEmpty reports whether the Archive has no copy.
+func (a *Archive) IsEmpty() bool { return len(a.copies) == 0 }
+
+// Clear discards every copy.
+func (a *Archive) Clear() { clear(a.copies) }
+
+// GetRetiredEpoch returns the highest epoch that the node has seen in other rooms with the name of header.
+// It exceeds the room's own only if the room was created while nobody knew of a loss of the store.
+func (a *Archive) GetRetiredEpoch(header roster.Header) profile.Epoch {
+	archived := a.copies[header.Room]
+	switch {
+	case archived == nil:
+		return 0
+	case archived.Header.IsOtherRoom(header):
+		return max(archived.retiredEpoch, archived.Header.LastEpoch)
+	default:
+		return archived.retiredEpoch
+	}
+}
+
+// PutCopy takes an owner's state, unless the Archive has a later one.
+func (a *Archive) PutCopy(copied *roster.Copy) {
+	if known := a.GetCopy(copied.Header.Room); known == nil || !copied.Header.Precedes(known.Header) {
+		a.replaceCopy(copied)
+	}
+}
+
+// LacksState reports whether the Archive has no copy of the room of header, or an earlier one.
+func (a *Archive) LacksState(header roster.Header) bool {
+	known := a.GetCopy(header.Room)
+	return known == nil || known.Header.Precedes(header)
+}
+
+// ApplyDelta takes what an owner has replicated. While a generation waits, a later state extends the node's report.
+func (a *Archive) ApplyDelta(delta *roster.Delta) {
+	room, isLater := delta.Header.Room, a.LacksState(delta.Header)
+	known := a.GetCopy(room)
+	if updated := known.ApplyDelta(delta); updated != known {
+		a.replaceCopy(updated)
+	}
+	if isLater && a.report != nil {
+		a.report.unwritten = append(a.report.unwritten, room)
+		a.startWrites()
+	}
+}
+
+func (a *Archive) replaceCopy(copied *roster.Copy) {
+	a.copies[copied.Header.Room] = &archivedCopy{Copy: copied, usageTime: a.loop.Now(), retiredEpoch: a.GetRetiredEpoch(copied.Header)}
+}
+
+// RemoveExpired removes the copies of the rooms for which isHeld has been false for roster.Retention. That of an ended room
+// stays while source has exposure records for it: a node with such a record may report the room with its former members.
+func (a *Archive) RemoveExpired(source store.Store, isHeld func(room string) bool) {
+	var exposedRooms []string
+	for room, archived := range a.copies {
+		switch {
+		case isHeld(room):
+			archived.usageTime = a.loop.Now()
+		case a.loop.Now().Sub(archived.usageTime) <= roster.Retention:
+		case archived.Header.MemberCount == 0 && len(archived.Header.Exposure.Records) > 0:
+			exposedRooms = append(exposedRooms, room)
+		default:
+			delete(a.copies, room)
+		}
+	}
+	for _, room := range slices.Sorted(slices.Values(exposedRooms)) {
+		archived := a.copies[room]
+		archived.usageTime = a.loop.Now()
+		roster.ReadHeader(source, room, func(stored roster.Header, err error) {
+			if err == nil && len(stored.Exposure.Records) == 0 && a.copies[room] == archived && !isHeld(room) {
+				delete(a.copies, room)
+			}
+		})
+	}
+}
+
+// StartReport writes every copy to target, and then calls done. It abandons an earlier report.
+func (a *Archive) StartReport(target roster.ReportTarget, done func()) {
+	a.report = &report{target: target, unwritten: slices.Sorted(maps.Keys(a.copies)), done: done}
+	a.startWrites()
+}
+
+// EndReport follows the opening of the generation.
+func (a *Archive) EndReport() { a.report = nil }
+
+func (a *Archive) startWrites() {
+	r := a.report
+	for ; r.writeCount < maxWriteCount && len(r.unwritten) > 0; r.unwritten = r.unwritten[1:] {
+		if copied := a.GetCopy(r.unwritten[0]); copied != nil {
+			r.writeCount++
+			a.writeCopy(r, copied)
+		}
+	}
+	if done := r.done; r.writeCount == 0 && done != nil {
+		r.done = nil
+		done()
+	}
+}
+
+func (a *Archive) writeCopy(r *report, copied *roster.Copy) {
+	roster.Restore(a.loop, r.target, copied, func(err error) {
+		switch {
+		case a.report != r:
+		case err != nil:
+			a.logger.Debug("room report failed", "room", copied.Header.Room, "error", err)
+			a.loop.RunAfter(roster.RetryInterval, func() { a.writeCopy(r, copied) })
+		default:
+			r.writeCount--
+			a.startWrites()
+		}
+	})
+}

@@ -1,0 +1,83 @@
+package generation
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/curvato/steadycall/internal/cluster/registry"
+	"github.com/curvato/steadycall/internal/cluster/store"
+)
+
+// maxNamedCount bounds the nodes in a description of the wait.
+const maxNamedCount = 20
+
+// GetRecord returns the latest generation that the process has accepted, open or waiting, or the zero value.
+func (g *Guard) GetRecord() Record { return g.tracker.GetRecord() }
+
+// ListWaitRecords returns the registry of the waiting generation. isRead is false until the process has read it.
+func (g *Guard) ListWaitRecords() (records []*registry.Node, isRead bool) {
+	if g.wait == nil {
+		return nil, false
+	}
+	return g.wait.records, g.wait.records != nil
+}
+
+// DescribeWait tells an operator why joins wait and what ends that. It is empty unless IsRecovering.
+func (g *Guard) DescribeWait() string {
+	records, isRead := g.ListWaitRecords()
+	switch {
+	case !g.IsRecovering():
+		return ""
+	case !isRead:
+		return "The store has lost data. Joins wait until it is reachable and every node has reported its rooms."
+	}
+	return DescribeWait(g.tracker.GetRecord(), records)
+}
+
+// DescribeWait is Guard.DescribeWait for a waiting record and the stored registry.
+func DescribeWait(record Record, records []*registry.Node) string {
+	text := fmt.Sprintf("The store may have lost data, and joins wait for generation %s.", record.ID)
+	missing := ListMissingNodes(records, record.ID)
+	if len(missing) > 0 {
+		text += fmt.Sprintf(" These nodes have not reported their rooms: %s."+
+			" Restart or reconnect each, or run `steadycall admin retire NODE` if it has ended for good.", formatNodes(missing))
+	}
+	if !record.HasRegistry {
+		text += " No process knows every earlier node." +
+			" Once each has reported or ended for good, run `steadycall admin open-generation`."
+	} else if len(missing) == 0 {
+		text += " Every node has reported, so a gateway that reaches the store opens it."
+	}
+	return text
+}
+
+func formatNodes(nodes []*registry.Node) string {
+	var names []string
+	for _, node := range nodes[:min(len(nodes), maxNamedCount)] {
+		names = append(names, fmt.Sprintf("%q at %s", node.Name, node.Address))
+	}
+	if len(nodes) > maxNamedCount {
+		names = append(names, fmt.Sprintf("and %d more", len(nodes)-maxNamedCount))
+	}
+	return strings.Join(names, ", ")
+}
+
+// VouchForRegistry stores an operator's assertion that no node which the store lacks is running.
+func (g *Guard) VouchForRegistry(done func(error)) {
+	if g.wait == nil {
+		done(ErrPending)
+		return
+	}
+	g.wait.vouchForRegistry(done)
+}
+
+// AcceptEarlierTokens stores an operator's assertion that no access token from before the open generation needs to be refused.
+func (g *Guard) AcceptEarlierTokens(done func(error)) {
+	g.Execute(store.Transaction{}, func(_ store.Result, err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		g.updateRecord(g.openRecord.ID, func(record *Record) { record.MinIssueMillis = 0 }, done)
+	})
+}

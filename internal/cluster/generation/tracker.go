@@ -1,0 +1,137 @@
+package generation
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/curvato/steadycall/internal/cluster/wire"
+)
+
+// Observation is the result of a read that included schema.GenerationKey.
+type Observation struct {
+	Record   Record
+	StoreID  uint64
+	Revision int64
+}
+
+// accountsFor reports whether the store has everything that witness had seen, or a generation that has replaced it.
+func (o Observation) accountsFor(witness wire.GenerationWitness) bool {
+	return o.Record.Replaces(witness.ID) ||
+		!witness.IsLost && witness.ID == o.Record.ID && o.Revision >= witness.Revision && o.StoreID == o.Record.StoreID
+}
+
+// Tracker is what one process knows of the generations. It has no clock and does no I/O. The zero value knows nothing.
+type Tracker struct {
+	// record is the latest that accounted for every witness.
+	record Record
+	// witnesses has one element for each generation that a process has seen and that record does not replace.
+	witnesses []wire.GenerationWitness
+}
+
+// GetRecord returns the latest record that the process has accepted, or the zero value.
+func (t *Tracker) GetRecord() Record { return t.record }
+
+// ListWitnesses returns what a request that is sent now must find in the store.
+func (t *Tracker) ListWitnesses() []wire.GenerationWitness { return slices.Clone(t.witnesses) }
+
+// GetWitness returns what the process tells others.
+func (t *Tracker) GetWitness() wire.GenerationWitness {
+	if len(t.witnesses) == 0 {
+		return wire.GenerationWitness{}
+	}
+	return t.witnesses[0]
+}
+
+// IsOpen reports whether the store can be used.
+func (t *Tracker) IsOpen() bool { return t.IsCurrent() && !t.record.IsWaiting }
+
+// IsCurrent reports whether the accepted record, open or waiting, accounts for everything that the process knows.
+func (t *Tracker) IsCurrent() bool {
+	return t.record.ID != "" && len(t.witnesses) == 1 && !t.witnesses[0].IsLost
+}
+
+// IsRecovering reports whether a loss is known, and no later generation is known to have opened.
+func (t *Tracker) IsRecovering() bool {
+	return t.record.IsWaiting || slices.ContainsFunc(t.witnesses, func(witness wire.GenerationWitness) bool { return witness.IsLost })
+}
+
+// MergeWitness takes what a process has seen.
+func (t *Tracker) MergeWitness(other wire.GenerationWitness) {
+	if other.ID == "" || t.record.Replaces(other.ID) {
+		return
+	}
+	index := slices.IndexFunc(t.witnesses, func(witness wire.GenerationWitness) bool { return witness.ID == other.ID })
+	if index < 0 {
+		t.witnesses = append(t.witnesses, other)
+		return
+	}
+	known := &t.witnesses[index]
+	known.Revision, known.IsLost = max(known.Revision, other.Revision), known.IsLost || other.IsLost
+	if other.OpenID == other.ID {
+		known.OpenID = other.OpenID
+	}
+}
+
+// MarkLost takes a proof that the store lacks data which witness had seen.
+func (t *Tracker) MarkLost(witness wire.GenerationWitness) {
+	witness.IsLost = true
+	t.MergeWitness(witness)
+}
+
+// HandleRead takes the result of a read. expected is from ListWitnesses before its request.
+func (t *Tracker) HandleRead(expected []wire.GenerationWitness, observed Observation) {
+	record := observed.Record
+	seen := wire.GenerationWitness{ID: record.ID, OpenID: record.getOpenID(), Revision: observed.Revision}
+	for _, witness := range expected {
+		if !observed.accountsFor(witness) {
+			t.MarkLost(witness)
+		}
+	}
+	if !observed.accountsFor(seen) {
+		t.MarkLost(seen)
+	}
+	// Results can arrive out of order, and a witness may have arrived after the request.
+	isOutdated := record.ID == t.record.ID && record.entry.Revision < t.record.entry.Revision
+	if record.ID == "" || isOutdated || slices.ContainsFunc(t.witnesses, func(witness wire.GenerationWitness) bool {
+		return !record.Replaces(witness.ID) && (witness.IsLost || witness.ID != record.ID)
+	}) {
+		return
+	}
+	t.record = record
+	t.witnesses = slices.DeleteFunc(t.witnesses, func(witness wire.GenerationWitness) bool { return witness.ID != record.ID })
+	t.MergeWitness(seen)
+}
+
+// HandleWrite takes the store's ID and revision after a write. expected is from GetWitness before its request,
+// and hasAdvanced means that the write has used up a revision.
+func (t *Tracker) HandleWrite(expected wire.GenerationWitness, storeID uint64, revision int64, hasAdvanced bool) {
+	if expected.ID != t.record.ID {
+		return
+	}
+	isLost := storeID != t.record.StoreID || revision < expected.Revision || hasAdvanced && revision == expected.Revision
+	t.MergeWitness(wire.GenerationWitness{ID: expected.ID, Revision: revision, IsLost: isLost})
+}
+
+// PlanRecovery returns the record that must replace the observed one, if that does not account for a loss.
+// newID is called if the result is a new generation.
+func (t *Tracker) PlanRecovery(observed Observation, newID func() string) (next Record, isNeeded bool) {
+	stored := observed.Record
+	lost := slices.DeleteFunc(t.ListWitnesses(), func(witness wire.GenerationWitness) bool {
+		return !witness.IsLost || stored.Replaces(witness.ID)
+	})
+	if len(lost) == 0 {
+		return Record{}, false
+	}
+	isStoredLost := t.record.Replaces(stored.ID) ||
+		slices.ContainsFunc(lost, func(witness wire.GenerationWitness) bool { return witness.ID == stored.ID })
+	// A process that knew less has started stored. It continues, so that the reports so far stay valid.
+	if next = stored; !stored.IsWaiting || isStoredLost {
+		next = NewSuccessor(newID(), observed.StoreID, stored)
+	}
+	next.addAncestors(t.record.Ancestors)
+	for _, witness := range lost {
+		next.addAncestors([]string{witness.ID})
+		next.RegistryID = cmp.Or(next.RegistryID, witness.OpenID)
+	}
+	return next, true
+}

@@ -1,0 +1,151 @@
+package control
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/generation"
+	"github.com/curvato/steadycall/internal/cluster/liveness"
+	"github.com/curvato/steadycall/internal/cluster/registry"
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
+)
+
+const (
+	// archiveSweepInterval spaces the scans for expired copies.
+	archiveSweepInterval = 20 * time.Second
+	// survivorWait is how long a first installation leaves the members of an unknown generation waiting. An empty
+	// store looks like one until a node with their rooms finds it. Config.ExpectsData needs no such time.
+	survivorWait = 30 * time.Second
+)
+
+// observedStore remembers the latest failure of the store.
+type observedStore struct {
+	*generation.Guard
+	monitor *liveness.Monitor
+	// failureTime and delayTime, that of the latest failure or late reply, are on the monitor's running clock.
+	failureTime, delayTime eventloop.Time
+	// resultTime, on the same clock, is that of the latest result. outageDuration sums the intervals that have ended in a failure, until creditOutage takes it.
+	resultTime     eventloop.Time
+	outageDuration time.Duration
+}
+
+// hasRecentlyFailed reports a failure since the cleanup scan last sampled the store.
+func (s *observedStore) hasRecentlyFailed() bool {
+	return s.failureTime != 0 && s.monitor.GetRunningTime().Sub(s.failureTime) < cleanupInterval+time.Second
+}
+
+// wasRecentlyLate reports whether a partition may just have healed, so that connections to other nodes are still retransmitting.
+func (s *observedStore) wasRecentlyLate() bool {
+	return s.delayTime != 0 && s.monitor.GetRunningTime().Sub(s.delayTime) < maxBackoffPeriod+queryTimeout
+}
+
+func (s *observedStore) Execute(transaction store.Transaction, done func(store.Result, error)) {
+	requestTime := s.monitor.GetRunningTime()
+	s.Guard.Execute(transaction, func(result store.Result, err error) {
+		now := s.monitor.GetRunningTime()
+		if err != nil {
+			s.failureTime = now
+			s.outageDuration += now.Sub(cmp.Or(s.resultTime, requestTime))
+		}
+		s.resultTime = now
+		if err != nil || now.Sub(requestTime) > maxProofDelay {
+			s.delayTime = now
+		}
+		done(result, err)
+	})
+}
+
+// openStore sets up the node's access to the store, and the archive that it reports after a loss.
+func (n *Node) openStore() {
+	n.storePath = &storePath{Store: n.config.Store, node: n}
+	n.store = &observedStore{monitor: n.monitor, Guard: generation.NewGuard(generation.Config{
+		Loop: n.loop, Store: n.storePath, Seed: n.self.Incarnation, Logger: n.logger,
+		ExpectsData: n.config.ExpectsData, ListRecords: n.listNodeRecords, Reporter: generationReporter{n},
+	})}
+	n.archive = generation.NewArchive(n.loop, n.logger)
+	n.loop.RunEvery(archiveSweepInterval, func() {
+		n.archive.RemoveExpired(n.store, func(name string) bool { return n.getKnownOwner(name).Address != "" })
+	})
+}
+
+// listNodeRecords includes the exits that were announced while the store was down.
+func (n *Node) listNodeRecords() (records []*registry.Node, isWhole bool) {
+	if n.registry == nil {
+		return nil, false
+	}
+	records = n.registry.ListRecords()
+	for index, record := range records {
+		if n.retirements.IsRetired(record.GetProcess()) {
+			records[index] = new(*record)
+			records[index].State = registry.StateRetired
+		}
+	}
+	return records, n.registry.IsWhole()
+}
+
+// mergePeerStatus takes the status in a peer's heartbeat reply. A peer that has restarted on an empty store knows no other node.
+func (n *Node) mergePeerStatus(address string, status wire.StoreStatus) {
+	if isPeerBehind := n.store.MergeStatus(status); isPeerBehind {
+		n.send(address, &wire.Envelope{StoreStatus: new(n.store.GetStatus())})
+	}
+}
+
+// generationReporter implements generation.Reporter.
+type generationReporter struct{ *Node }
+
+func (n generationReporter) WriteCopies(target roster.ReportTarget, done func()) {
+	n.clock.HandleLoss()
+	for _, r := range n.rooms.ListValues() {
+		if r.archiveRoster(); r.writer != nil {
+			// The write fails if the store has a later state of the room, or a later room of its name.
+			r.writer.StageHeader()
+			r.rewriteDataLog()
+		}
+	}
+	n.archive.StartReport(target, done)
+}
+
+func (n generationReporter) WriteReport(target store.Store, generationID string, done func(error)) {
+	n.self.Generation = generationID
+	record := n.self
+	if n.isExiting {
+		record.State = registry.StateRetired
+	} else if n.drain != nil && !n.drain.needsRegistration() {
+		record.State = registry.StateInactive
+	}
+	registry.WriteRecord(target, record, done)
+}
+
+func (n generationReporter) HandleOpen(hasMissed bool) {
+	n.clock.HandleLoss()
+	if n.archive.EndReport(); hasMissed {
+		n.startIncarnation()
+		n.registerSelf()
+	}
+	// An absent member may have followed a later owner, whose changes are lost. Its versions can now repeat.
+	for _, r := range n.rooms.ListValues() {
+		for _, m := range r.members.ListValues() {
+			if r.writer != nil && m.attachment == nil && m.state.MaxRosterVersion == 0 {
+				m.state.MaxRosterVersion = r.rosterVersion
+				m.markChanged(true)
+			}
+		}
+	}
+}
+
+// checkEvidence reports whether the store may lack the room of the resuming members. It starts a generation if they prove that.
+func (l *lookup) checkEvidence() (mustWait bool) {
+	guard, tokenGeneration := l.node.store, l.request.TokenGeneration
+	switch current := guard.GetOpenRecord(); {
+	case !l.header.LacksMember(l.request.Evidence.MemberID):
+		return false
+	case tokenGeneration == current.ID:
+		guard.ReportLoss()
+		return true
+	default:
+		return current.IsInitial && cmp.Or(tokenGeneration, generation.FirstID) != current.ID && guard.GetOpenAge() < survivorWait
+	}
+}

@@ -1,0 +1,25 @@
+# Generations and retirement
+
+**Problem.** After a loss of the store, joins waited 30 s for silent nodes, and then each room waited by its own timeouts (30 s, 10 minutes, an hour).
+Revocations needed three copies in memory for 30 days, with scans, handovers and requests to keep them. Seven known issues came from those guesses.
+
+**Choice.** One rule: a generation opens when every earlier node has reported or is retired. Earlier tokens are refused, so revocations need no copies.
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| Where is a retirement? | A key for each retired process, watched by all; or a state in the node's record | The record. A global watch sends every restart to every node, and needs an expiry. A read that finds another process, or none, is the proof, so a node claims no room before it is registered. |
+| How are generations ordered? | A counter or the wall clock; or a list of ancestors | Ancestors. With a counter, an old disk from a later-numbered generation looks like a successor, and every node would discard its calls. An unknown generation only starts another. |
+| Which rooms are unreported? | Delete all rooms at the start; a list of names from each node; or the header's revision | The revision. Deleting loses a change that only the store has, and a list is lost with a node that crashes before writing it. |
+| How does an incomplete recovery say so? | Write a key into the merged database; or take a new cluster ID | The cluster ID, which the record repeats. It also covers an external etcd's snapshot restore, with no survivor. |
+| Does a report seal the copies? | Refuse later copies, as the model does; or write them too | Write them. A copy that misses the opening is found at its claim, and starts another generation, so nothing is discarded. |
+| Does `restore` wait for an operator? | Yes; or the command is the assertion | The command. Its documented procedure stops every process first. It waits while it writes, so an interruption leaves nothing open. |
+| Where are tokens refused? | At the gateway; or at the owner | The owner. A join can pass its gateway before the loss is known, and a repeated join that has committed must still succeed. |
+| Is `/readyz` 503 during the wait? | | No. A load balancer would cut the resumes, and the API that ends the wait. |
+
+**Kept.** `held_rooms` was listed for deletion, but takeovers use it (`bugs/resume-starts-no-takeover.md`). A first installation leaves members of an
+unknown generation waiting for 30 s. Without that, a host that restarts with the store would answer `roster-lost` before the survivors reconnect.
+
+**Cost.** One lost node that is not retired blocks all joins after a loss, and so does one that cannot reach the store. An ended room's log does not follow a drain.
+
+**Found on the way.** `TestFailureInDistantZonesMovesEachRoomOnceAndInTime` failed on 5 of 8 cluster seeds before this work, and passed on its own.
+A standby asked two of three gateways at random, and could miss the one in its zone. It now asks up to four: 0 of 8.
