@@ -77,7 +77,8 @@ func runBenchmark(ctx context.Context, o options) error {
 	defer cluster.Close()
 
 	p := newPlan(o, cluster)
-	fmt.Printf("%d joins beside %d messages a second; the run takes %s\n", o.joinCount, o.messageRate, time.Until(p.getTime(p.getEndOffset())).Round(time.Second))
+	duration := time.Until(p.getTime(p.getEndOffset())).Round(time.Second)
+	fmt.Printf("%d joins beside %d messages a second; the run takes %s\n", o.joinCount, o.messageRate, duration)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	shardResults := make(chan shardResult, o.shardCount)

@@ -72,7 +72,8 @@ func (r *results) printVerdict(p *plan) error {
 			verdict = fmt.Sprintf("  MISSES %.0f", goalMillis)
 			problemCount++
 		}
-		fmt.Printf("%-32s %8d %9.1f %9.1f %9.1f%s\n", measurement.name, len(latencies), getMillis(0.5), getMillis(0.99), getMillis(1), verdict)
+		fmt.Printf("%-32s %8d %9.1f %9.1f %9.1f%s\n",
+			measurement.name, len(latencies), getMillis(0.5), getMillis(0.99), getMillis(1), verdict)
 	}
 	if problemCount > 0 {
 		return fmt.Errorf("%d missed goals and kinds of failure", problemCount)

@@ -131,17 +131,21 @@ func (m *member) checkDataGap() {
 	gapTime := m.sender.gapTime
 	if m.attachment != nil && gapTime != 0 && m.room.node.monitor.GetRunningTime().Sub(gapTime) >= sequenceGapTimeout {
 		m.sender.minAttempt = m.state.Attempt + 1
-		m.closeForRetry(sequenceRetryDelay, "the owner cannot tell the next data.sequence; resume, and repeat the unacknowledged messages")
+		m.closeForRetry(sequenceRetryDelay,
+			"the owner cannot tell the next data.sequence; resume, and repeat the unacknowledged messages")
 	}
 }
 
 func (m *member) closeForBacklog() {
-	m.closeForRetry(backlogRetryDelay, fmt.Sprintf("%d bytes of the room's data messages wait for the store", datalog.MaxPendingBytes))
+	m.closeForRetry(backlogRetryDelay,
+		fmt.Sprintf("%d bytes of the room's data messages wait for the store", datalog.MaxPendingBytes))
 }
 
 func (m *member) closeForRetry(delay time.Duration, cause string) {
 	if m.attachment != nil {
-		m.attachment.refuse(&protocol.Error{Code: protocol.ErrorUnavailable, Message: cause, RetryAfterMillis: delay.Milliseconds()})
+		m.attachment.refuse(&protocol.Error{
+			Code: protocol.ErrorUnavailable, Message: cause, RetryAfterMillis: delay.Milliseconds(),
+		})
 	}
 }
 

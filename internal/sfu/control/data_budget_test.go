@@ -9,6 +9,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/sfu/datalog"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 )
@@ -148,6 +149,22 @@ func TestSendersWaitForTheByteBudgetWithoutAStandby(t *testing.T) {
 	}
 	c.Loop.RunFor(4 * time.Second)
 	checkDataTexts(t, expected, clients...)
+}
+
+// The node's even share would take 30 s.
+func TestBacklogBehindSilentStandbysGetsTheIdleNodesBudget(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{NodeCount: 20, DataRates: datalog.Rates{BytesPerSecond: 200_000}})
+	clients := startSignallingMembers(c, room, 2)
+	c.Loop.RunFor(time.Second)
+	owner, _ := c.GetRoles(room)
+	c.ObserveEnvelope = func(source, _ *process, envelope *wire.Envelope) {
+		if source == owner {
+			envelope.Payloads = nil
+		}
+	}
+	sendNumberedData(c, clients[0], largestText[:30_000], 12, 0)
+	waitForDataCount(c, 6*time.Second, 12, clients...)
 }
 
 // One member or process fails at a time, so some holder has each payload.

@@ -235,7 +235,8 @@ func (r *room) resolvePayloads() datalog.AwaitedPayloads {
 	n, fetch := r.node, &r.data.fetch
 	awaited, hasChanged := r.data.log.ResolvePayloads(fetch.earlierHolders, func(holder roster.Grant) bool {
 		process := registry.Process{Address: holder.Address, Incarnation: holder.Incarnation}
-		return holder.Address == n.self.Address || slices.Contains(fetch.lacking, holder.Address) || n.retirements.IsRetired(process)
+		return holder.Address == n.self.Address || slices.Contains(fetch.lacking, holder.Address) ||
+			n.retirements.IsRetired(process)
 	})
 	if fetch.isComplete = len(awaited.Ranges) == 0; hasChanged {
 		r.restartCopies()

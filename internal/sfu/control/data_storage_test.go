@@ -83,3 +83,16 @@ func TestStoredMessageRetentionCountsFromDelivery(t *testing.T) {
 	}
 	c.WaitUntil(2*time.Minute, "the store has no message", func() bool { return !hasStoredMessages(c) })
 }
+
+func TestMessagesLeaveTheStoreWithTheLastMember(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{})
+	former := c.StartRoom(room, 1)[0]
+	sendNumberedData(c, former, "earlier ", 3, 100*time.Millisecond)
+	former.Leave()
+	c.WaitUntil(10*time.Second, "the store has no message", func() bool { return !hasStoredMessages(c) })
+	clients := c.StartRoom(room, 2)
+	killRoomOwner(c)
+	checkDataTexts(t, sendNumberedData(c, clients[0], "later ", 1, 2*time.Second), clients...)
+	checkDataGapCount(t, 0, clients...)
+}

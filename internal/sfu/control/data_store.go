@@ -6,6 +6,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/datalog"
 	"github.com/curvato/steadycall/protocol"
@@ -41,6 +42,14 @@ func newNodeData(n *Node) *nodeData {
 func (d *nodeData) getBudget() *datalog.Budget {
 	d.budget.Advance(d.node.loop.Now())
 	return d.budget
+}
+
+func (d *nodeData) getDemand() wire.DataDemand {
+	byteCount := 0
+	for _, r := range d.waiting {
+		byteCount += r.data.log.GetUnstoredBytes()
+	}
+	return d.getBudget().GetDemand(len(d.waiting), byteCount)
 }
 
 // dataWrite is a room's turn in the budget.
@@ -109,7 +118,7 @@ func (r *room) rewriteDataLog() {
 }
 
 // deleteData makes the next write delete the messages of a room that has no member.
-func (r *room) deleteData() { r.data.log.ExpireAll(r.node.loop.Now()) }
+func (r *room) deleteData() { r.data.log.Discard() }
 
 // requestDataWrite gives the room a turn in the budget, if its log needs one.
 func (r *room) requestDataWrite() {
@@ -156,7 +165,9 @@ func (r *room) getDataLimits(inlineBytes int) datalog.Limits {
 	if r.appointed != nil {
 		links = r.appointed
 	}
-	limits := datalog.Limits{InlineBytes: inlineBytes, Holders: []roster.Grant{r.node.newGrant(r.key.Epoch)}, CopiedIndex: r.data.log.GetLastIndex()}
+	limits := datalog.Limits{
+		InlineBytes: inlineBytes, Holders: []roster.Grant{r.node.newGrant(r.key.Epoch)}, CopiedIndex: r.data.log.GetLastIndex(),
+	}
 	for _, link := range links {
 		limits.Holders, limits.CopiedIndex = append(limits.Holders, link.Grant), min(limits.CopiedIndex, link.data.ackedIndex)
 	}

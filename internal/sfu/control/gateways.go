@@ -105,7 +105,7 @@ func (n *Node) handleHeartbeat(address string, heartbeat *wire.Heartbeat) {
 		reply.Store = n.store.GetStatus()
 		if link := n.gateways.Get(address); link != nil {
 			reply.RoomVersions = link.takeRoomVersions()
-			reply.DataDemand = n.data.getBudget().GetDemand()
+			reply.DataDemand = n.data.getDemand()
 		} else {
 			reply.Load.OtherDrainCount = n.countOtherDrains(address)
 		}

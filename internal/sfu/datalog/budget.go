@@ -67,7 +67,9 @@ func (b *Budget) Advance(now eventloop.Time) {
 	b.refillTime = now
 	if period := now.Sub(b.periodStartTime); period >= demandPeriod {
 		entryCount, byteCount := b.entries.clusterRate*period.Seconds(), b.bytes.clusterRate*period.Seconds()
-		b.demand = wire.DataDemand{Entries: b.counts.Entries / entryCount, Bytes: b.counts.Bytes / byteCount, Joins: b.counts.Joins / entryCount}
+		b.demand = wire.DataDemand{
+			Entries: b.counts.Entries / entryCount, Bytes: b.counts.Bytes / byteCount, Joins: b.counts.Joins / entryCount,
+		}
 		b.counts, b.periodStartTime = wire.DataDemand{}, now
 	}
 }
@@ -77,8 +79,14 @@ func (b *Budget) SetShare(share wire.DataShare) {
 	b.entries.share, b.bytes.share = share.Entries, share.Bytes
 }
 
-// GetDemand returns the fractions of the Rates that the node has recently asked for.
-func (b *Budget) GetDemand() wire.DataDemand { return b.demand }
+// GetDemand returns the fractions of the Rates that the node has recently asked for, or needs to write its backlog of
+// roomCount rooms and byteCount bytes within a second.
+func (b *Budget) GetDemand(roomCount, byteCount int) wire.DataDemand {
+	demand := b.demand
+	demand.Entries = max(demand.Entries, float64(roomCount)/b.entries.clusterRate)
+	demand.Bytes = max(demand.Bytes, float64(byteCount)/b.bytes.clusterRate)
+	return demand
+}
 
 // CountMessage records the demand of an accepted message, which needs at most one entry.
 func (b *Budget) CountMessage(byteCount int) {

@@ -94,6 +94,7 @@ type Log struct {
 	retainedBytes, pendingBytes, deliveredBytes int
 	retention                                   retention
 	inFlight                                    *write
+	isDiscarded                                 bool
 }
 
 // IsLoaded reports whether the log has every stored entry. Until then it accepts and returns no message.

@@ -76,7 +76,8 @@ func (c *PayloadCache) ListPayloads(ranges []wire.PayloadRange) (payloads []wire
 			if !isFound {
 				break
 			}
-			payloads, byteCount = append(payloads, wire.Payload{Epoch: requested.Epoch, Message: message}), byteCount+GetSize(&message.Data)
+			payloads = append(payloads, wire.Payload{Epoch: requested.Epoch, Message: message})
+			byteCount += GetSize(&message.Data)
 		}
 	}
 	return payloads

@@ -82,16 +82,6 @@ func (l *Log) ExpireByAge(now eventloop.Time) bool {
 	})
 }
 
-// ExpireAll removes every committed message, for a room without members.
-func (l *Log) ExpireAll(now eventloop.Time) {
-	// Nobody is left whom the summary must tell of a gap, so the records' recipients do not matter.
-	l.expireWhile(now, func(oldest *record) bool {
-		oldest.Data.To = nil
-		return true
-	})
-	l.retention.isPruneUrgent = l.retention.isPruneUrgent || l.retention.unprunedBytes > 0
-}
-
 func (l *Log) expireBySize(now eventloop.Time) {
 	l.expireWhile(now, func(oldest *record) bool {
 		if oldest.summary != nil {
@@ -124,5 +114,6 @@ func (l *Log) expireWhile(now eventloop.Time, isExpired func(oldest *record) boo
 // isPruneDue reports whether the expired entries have waited for their deletion for delay.
 func (l *Log) isPruneDue(now eventloop.Time, delay time.Duration) bool {
 	r := &l.retention
-	return r.isPruneUrgent || r.unprunedBytes >= maxUnprunedBytes || r.unprunedBytes > 0 && l.getClock(now)-r.pruneStartTime >= delay
+	return r.isPruneUrgent || r.unprunedBytes >= maxUnprunedBytes ||
+		r.unprunedBytes > 0 && l.getClock(now)-r.pruneStartTime >= delay
 }

@@ -85,7 +85,8 @@ func countReferable(records []record) int {
 	for position := range records {
 		record := &records[position]
 		recipientCount += len(record.Data.To)
-		if record.summary != nil || record.Data.Index != records[0].Data.Index+uint64(position) || recipientCount > maxRecipientsPerCall {
+		isConsecutive := record.Data.Index == records[0].Data.Index+uint64(position)
+		if record.summary != nil || !isConsecutive || recipientCount > maxRecipientsPerCall {
 			return position
 		}
 	}
@@ -98,10 +99,15 @@ func (l *Log) BuildWrite(now eventloop.Time, limits Limits, isMember func(protoc
 	if l.inFlight != nil {
 		panic("BuildWrite precedes the HandleCommit of the previous write")
 	}
+	if l.isDiscarded {
+		return l.buildDeletion()
+	}
 	if !l.IsLoaded() {
 		return nil
 	}
-	next := &write{position: l.position, startTime: l.getClock(now), lastIndex: l.storedIndex, prunedIndex: l.retention.prunedIndex}
+	next := &write{
+		position: l.position, startTime: l.getClock(now), lastIndex: l.storedIndex, prunedIndex: l.retention.prunedIndex,
+	}
 	var operations []store.Operation
 	if l.isPruneDue(now, sharedPruneDelay) {
 		operations = l.addPrune(next, isMember)
@@ -131,10 +137,29 @@ func (l *Log) addPrune(next *write, isMember func(protocol.MemberID) bool) []sto
 	r.unprunedBytes, r.isPruneUrgent, next.prunedIndex = 0, false, l.expired.LastIndex
 	l.expired.removeFormerMembers(isMember)
 	l.committed.removeFormerMembers(isMember)
+	return l.newPruneOperations(next.position.StartOffset, l.expired)
+}
+
+func (l *Log) newPruneOperations(startOffset uint64, expired summary) []store.Operation {
 	return []store.Operation{
-		{Kind: store.Delete, Key: roster.GetMessagePrefix(l.room), End: roster.GetMessageEntryKey(l.room, next.position.StartOffset)},
-		schema.NewPut(roster.GetMessageSummaryKey(l.room), l.expired),
+		{Kind: store.Delete, Key: roster.GetMessagePrefix(l.room), End: roster.GetMessageEntryKey(l.room, startOffset)},
+		schema.NewPut(roster.GetMessageSummaryKey(l.room), expired),
 	}
+}
+
+// Discard makes the next write delete every message, and drops the pending ones. It is for a room without members,
+// whose owner releases it. Only BuildWrite and HandleCommit may follow.
+func (l *Log) Discard() { l.isDiscarded = true }
+
+func (l *Log) buildDeletion() *roster.MessageWrite {
+	position := l.position
+	if position.IsTracked && position.StartOffset == position.EndOffset {
+		return nil
+	}
+	position.IsTracked, position.StartOffset = true, position.EndOffset
+	l.inFlight = &write{position: position, lastIndex: l.storedIndex, prunedIndex: position.LastIndex}
+	operations := l.newPruneOperations(position.StartOffset, summary{LastIndex: position.LastIndex})
+	return &roster.MessageWrite{Position: position, Operations: operations}
 }
 
 // buildEntry takes the form that commits more messages, and on a tie stores them.
