@@ -40,4 +40,5 @@ longest callbacks, in real time on a busy machine. They omit the mesh's encoding
 | The leaves are staged 1,000 at a time | | | 8 to 10 ms |
 
 An end was quadratic: each of 80 transactions sent its 63 leaves to every remaining member. In a room of over 50, a
-member now gets only its own `left`.
+member now gets only its own `left`. On real processes, with 3 stores, 2 gateways, 3 nodes and 5,000 raw WebSocket
+clients sharing 4 cores, one end took 0.95 s, and 20 mutes took 30 ms at the median and 55 ms at most.

@@ -120,7 +120,8 @@ func (r *legacyRivals) toExposure(version uint64) (exposure Exposure) {
 		exposure.Leaves = append(exposure.Leaves, UnacknowledgedLeave{id, r.Identities[id], version})
 	}
 	for _, address := range r.NodeAddresses {
-		exposure.Records = append(exposure.Records, ExposureRecord{Grant: Grant{Address: address}, MaxVersion: uint64(slices.Max(ids))})
+		record := ExposureRecord{Grant: Grant{Address: address}, MaxVersion: uint64(slices.Max(ids))}
+		exposure.Records = append(exposure.Records, record)
 	}
 	return exposure
 }

@@ -66,7 +66,8 @@ func (r *room) findTarget(request *wire.AdminRequest) (record *roster.Record, le
 		return staged.GetMember(id), nil
 	}
 	leave = staged.FindLastChange(func(change *roster.Change) bool {
-		return change.Kind == protocol.ChangeLeave && change.Record.Identity == request.Identity && uint64(change.Record.ID) <= request.RosterVersion
+		return change.Kind == protocol.ChangeLeave && change.Record.Identity == request.Identity &&
+			uint64(change.Record.ID) <= request.RosterVersion
 	})
 	if leave == nil {
 		return nil, nil
@@ -80,19 +81,27 @@ func (r *room) wasTargetPresent(request *wire.AdminRequest) bool {
 	return record != nil && (leave == nil || leave.Version > request.RosterVersion)
 }
 
-// endMeeting removes every member, unless request has emptied the room before. An earlier owner may have committed only some of its leaves.
+// endMeeting removes every member, unless request has emptied the room before.
+// An earlier owner may have committed only some of its leaves.
 func (r *room) endMeeting(request *wire.AdminRequest, reply func(wire.AdminReply)) {
 	staged := r.writer.Staged
 	// A change after RosterVersion is from an earlier delivery of request, or from a concurrent request.
-	applied := staged.FindChangeAfter(request.RosterVersion, func(change *roster.Change) bool { return change.Reason == protocol.LeaveRoomEnded })
+	applied := staged.FindChangeAfter(request.RosterVersion, func(change *roster.Change) bool {
+		return change.Reason == protocol.LeaveRoomEnded
+	})
 	switch {
 	case request.WasEmpty:
-		r.enforceRestriction(enforcement.Restriction{Version: min(request.RosterVersion, staged.GetVersion()), CoversEveryone: true}, replyAbsence(request, reply))
+		r.enforceEnd(min(request.RosterVersion, staged.GetVersion()), replyAbsence(request, reply))
 	case applied != nil && staged.WasEmptySince(applied.Version):
-		r.enforceRestriction(enforcement.Restriction{Version: staged.GetVersion(), CoversEveryone: true}, reply)
+		r.enforceEnd(staged.GetVersion(), reply)
 	default:
 		r.stageEnd(staged.GetMemberCount() > maxAnnouncedEndSize, reply)
 	}
+}
+
+// enforceEnd awaits the leaves of all members that had joined at version.
+func (r *room) enforceEnd(version uint64, reply func(wire.AdminReply)) {
+	r.enforceRestriction(enforcement.Restriction{Version: version, CoversEveryone: true}, reply)
 }
 
 // stageEnd stages the leaves of all members, in steps that each hold the loop briefly. It includes those who join meanwhile.
@@ -106,7 +115,7 @@ func (r *room) stageEnd(isUnannounced bool, reply func(wire.AdminReply)) {
 		r.endVersion = staged.GetVersion()
 	}
 	if staged.GetMemberCount() == 0 {
-		r.enforceRestriction(enforcement.Restriction{Version: staged.GetVersion(), CoversEveryone: true}, reply)
+		r.enforceEnd(staged.GetVersion(), reply)
 		return
 	}
 	r.node.loop.RunAfter(endStepInterval, func() {
@@ -116,13 +125,14 @@ func (r *room) stageEnd(isUnannounced bool, reply func(wire.AdminReply)) {
 	})
 }
 
-// removeIdentity revokes the identity's tokens, and removes its member, who may have joined again since request.RosterVersion.
+// removeIdentity revokes the identity's tokens, and removes its member, who may have joined again meanwhile.
 func (r *room) removeIdentity(request *wire.AdminRequest, reply func(wire.AdminReply)) {
 	staged, wasPresent := r.writer.Staged, r.wasTargetPresent(request)
 	// A member may have left between a failed attempt and this one, and that leave revoked no token.
 	if record, leave := r.findTarget(request); wasPresent || leave != nil && leave.Reason != protocol.LeaveRemoved {
 		r.writer.StageRevocation(record.Identity, record.Token, request.WallTime.ToStandard().UnixMilli())
-		if present := staged.GetMember(staged.FindIdentity(record.Identity)); present != nil && r.writer.IsTokenRevoked(present) {
+		present := staged.GetMember(staged.FindIdentity(record.Identity))
+		if present != nil && r.writer.IsTokenRevoked(present) {
 			r.writer.StageLeave(present.ID, protocol.LeaveRemoved)
 		}
 		r.writer.StageLeave(record.ID, protocol.LeaveRemoved)
@@ -133,13 +143,15 @@ func (r *room) removeIdentity(request *wire.AdminRequest, reply func(wire.AdminR
 	r.enforceRestriction(newRestriction(request, staged.GetVersion()), reply)
 }
 
-// muteIdentity mutes the identity's member, who may have joined again since request.RosterVersion, unless request has taken effect.
+// muteIdentity mutes the identity's member, who may have joined again meanwhile, unless request has taken effect.
 func (r *room) muteIdentity(request *wire.AdminRequest, reply func(wire.AdminReply)) {
 	staged := r.writer.Staged
-	// An earlier delivery of request, or a concurrent request, has staged such a change. Either commits while request is in progress.
+	// An earlier delivery of request, or a concurrent request, has staged such a change.
+	// Either commits while request is in progress.
 	applied := staged.FindChangeAfter(request.RosterVersion, func(change *roster.Change) bool {
 		record := &change.Record
-		return record.Identity == request.Identity && record.ApplyMute(request.Sources, change.Version).MuteVersions == record.MuteVersions
+		return record.Identity == request.Identity &&
+			record.ApplyMute(request.Sources, change.Version).MuteVersions == record.MuteVersions
 	})
 	switch present := staged.GetMember(staged.FindIdentity(request.Identity)); {
 	case applied != nil:

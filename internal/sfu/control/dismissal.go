@@ -63,7 +63,8 @@ func (n *Node) sendDismissal(dismissal *wire.Dismissal) {
 // handleDismissal ends a grant of this process. It also answers for an earlier process at its address, which has exited.
 func (n *Node) handleDismissal(dismissal *wire.Dismissal) {
 	ack := &wire.DismissalAck{Room: dismissal.Room, Grant: dismissal.Grant}
-	if key := (mediaplane.RoomKey{Name: dismissal.Room, Epoch: dismissal.Grant.Epoch}); dismissal.Grant == n.newGrant(key.Epoch) {
+	key := mediaplane.RoomKey{Name: dismissal.Room, Epoch: dismissal.Grant.Epoch}
+	if dismissal.Grant == n.newGrant(key.Epoch) {
 		if r := n.getRoom(key.Name, key.Epoch); r != nil {
 			if dismissal.Owner.Epoch < key.Epoch {
 				ack.FollowedSessions = r.listFollowedSessions()
@@ -88,8 +89,9 @@ func (n *Node) handleDismissal(dismissal *wire.Dismissal) {
 	}
 }
 
-// handleOwnDrop ends a takeover whose grant the header of owner lacks. The clients need new sessions from an owner with a lower
-// epoch, whose connections may recover later than the store's. So their media continues until its dismissal, for a short while.
+// handleOwnDrop ends a takeover whose grant the header of owner lacks. An owner with a lower epoch must give
+// the clients new sessions, and its connections may recover later than the store's.
+// So their media continues until its dismissal, for a short while.
 func (r *room) handleOwnDrop(owner roster.Grant) {
 	n := r.node
 	dismissal := &wire.Dismissal{Room: r.key.Name, Grant: n.newGrant(r.key.Epoch), Owner: owner}

@@ -48,7 +48,8 @@ func (r *room) loadEnforcement() {
 // enforceRestriction tells reply when the staged restriction is stored, and when it is enforced.
 // It does neither if the room closes first. The gateway then repeats the request to the next owner.
 func (r *room) enforceRestriction(restriction enforcement.Restriction, reply func(wire.AdminReply)) {
-	request := &restrictionRequest{Restriction: restriction, reply: reply, expiryTime: r.node.loop.Now().Add(wire.AdminTimeout)}
+	expiryTime := r.node.loop.Now().Add(wire.AdminTimeout)
+	request := &restrictionRequest{Restriction: restriction, reply: reply, expiryTime: expiryTime}
 	r.enforcement.requests = append(r.enforcement.requests, request)
 	// The write also proves that no later owner has the members, and drops the silent standbys.
 	r.writer.StageHeader()
@@ -131,13 +132,16 @@ func (l *standbyLink) handleVersionAck(version uint64) {
 
 // recordMemberAck takes a client's acknowledgement. The roster must be loaded.
 func (r *room) recordMemberAck(applied *wire.Applied) {
+	committed, ledger, id := r.writer.Committed, r.enforcement.ledger, applied.MemberID
 	// A member ID can be issued again after a loss of the store, but not with the same RequestID.
-	if member := r.writer.Committed.GetMember(applied.MemberID); member != nil {
+	if member := committed.GetMember(id); member != nil {
 		if member.RequestID == applied.RequestID {
-			r.enforcement.ledger.HandleMemberAck(applied.MemberID, applied.RosterVersion)
+			ledger.HandleMemberAck(id, applied.RosterVersion)
 		}
-	} else if leave := r.writer.Committed.FindLeave(applied.MemberID); applied.HasLeft && (leave == nil || leave.Record.RequestID == applied.RequestID) {
-		r.enforcement.ledger.HandleLeaveAck(applied.MemberID)
+	} else if applied.HasLeft {
+		if leave := committed.FindLeave(id); leave == nil || leave.Record.RequestID == applied.RequestID {
+			ledger.HandleLeaveAck(id)
+		}
 	}
 	r.scheduleEnforcement()
 }

@@ -110,8 +110,9 @@ func (l *Ledger) replaceHolders(grants []roster.Grant) {
 			kept = append(kept, previous)
 			continue
 		}
-		dropped := roster.ExposureRecord{Grant: previous.grant, MinVersion: previous.version, MaxVersion: l.committed.GetVersion()}
-		l.records = append(l.records, record{ExposureRecord: dropped})
+		l.records = append(l.records, record{ExposureRecord: roster.ExposureRecord{
+			Grant: previous.grant, MinVersion: previous.version, MaxVersion: l.committed.GetVersion(),
+		}})
 	}
 	for _, grant := range grants {
 		if !slices.ContainsFunc(kept, func(other holder) bool { return other.grant == grant }) {

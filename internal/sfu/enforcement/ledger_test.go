@@ -334,3 +334,22 @@ func TestPackageDependsOnNoFailureDetector(t *testing.T) {
 		}
 	}
 }
+
+// A header of an earlier format lists present members as leaves too, and its grants have only an address.
+func TestConvertedRecordCoversItsPresentAndFormerMembers(t *testing.T) {
+	r := newRoom("ada", "bob", "eve")
+	removal, grant := r.removeMember(2, protocol.LeaveRemoved), roster.Grant{Address: "lost"}
+	r.stored = roster.Exposure{
+		Records: []roster.ExposureRecord{{Grant: grant, MaxVersion: 2}},
+		Leaves:  []roster.UnacknowledgedLeave{{MemberID: 1, Identity: "ada", Version: 4}, {MemberID: 2, Identity: "bob", Version: 4}},
+	}
+	r.reload()
+	mute := r.muteMembers(1, 3)
+	r.acknowledgeAtHolders()
+	r.checkPending(t, mute, "ada")
+	r.HandleMemberAck(1, r.version)
+	r.checkPending(t, mute)
+	r.checkPending(t, removal, "bob")
+	r.HandleGrantEnd(grant)
+	r.checkPending(t, removal)
+}

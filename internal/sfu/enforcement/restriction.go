@@ -42,8 +42,8 @@ func (l *Ledger) ListPending(restriction Restriction) []string {
 
 // iteratePending yields the identity of each member of restriction that some replica may have without it.
 func (l *Ledger) iteratePending(restriction Restriction) iter.Seq[string] {
-	if restriction.Version > l.committed.GetVersion() {
-		panic(fmt.Sprintf("restriction.Version %d exceeds the committed version %d", restriction.Version, l.committed.GetVersion()))
+	if version := l.committed.GetVersion(); restriction.Version > version {
+		panic(fmt.Sprintf("restriction.Version %d exceeds the committed version %d", restriction.Version, version))
 	}
 	return func(yield func(string) bool) {
 		for _, id := range restriction.MemberIDs {
@@ -62,7 +62,9 @@ func (l *Ledger) iteratePending(restriction Restriction) iter.Seq[string] {
 
 // isChangePending reports whether a node may serve the present member with id without its change at version.
 func (l *Ledger) isChangePending(id protocol.MemberID, version uint64) bool {
-	isRecorded := slices.ContainsFunc(l.records, func(each record) bool { return each.MayHaveMember(id) && each.MinVersion < version })
+	isRecorded := slices.ContainsFunc(l.records, func(each record) bool {
+		return each.MayHaveMember(id) && each.MinVersion < version
+	})
 	return l.acknowledgedVersion < version || isRecorded && l.appliedVersions[id] < version
 }
 
