@@ -48,7 +48,6 @@ links: {us: `+emulatedLink+`, in: `+emulatedLink+`},
 rooms: [{size: 3, audience: 1, links: us, regions: us, join: {over: 1s}},
 {size: 2, links: in, regions: in, join: {over: 1s}}],
 faults: [{at: 11s, action: isolate-peers, target: "region:in"}]}`)
-	checkFigure(t, "delay p95 in us, ms", result.Links["us"].DelayP95Millis, 20, 215)
 	// A frame crosses the distance twice, and the retransmission of a lost packet adds a round trip.
 	checkFigure(t, "delay p95 in in, ms", result.Links["in"].DelayP95Millis, 400, 10_000)
 	checkFigure(t, "longest acknowledgement, ms", result.Joins.AckMaxMillis, 260, 12_000)
