@@ -1,4 +1,4 @@
-> Commit a0b6490 has the code of this entry. That code is not in the product.
+> The CPU model is in `sim/cpu`: see [scenario-keys.md](scenario-keys.md). The shared package `sim/servers` is only in commit a0b6490.
 
 # One simulator, with a CPU
 
