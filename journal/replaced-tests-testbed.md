@@ -5,4 +5,4 @@ No earlier test was replaced or deleted.
 | New test | Change | Reason |
 |---|---|---|
 | `TestLoadEmulatesRegions` | Its limit of 215 ms on the delay of clients in the node's own region is gone. `TestOnlyMediaOfAnotherRegionIsDelayedAndLost` checks in virtual time that their added delay and loss are exactly 0. | With about 12 clusters on three cores, the generator fell behind and the limit failed in 4 of 20 runs. It measured the machine. |
-| The same, before it landed | A minimum stall of 2% for remote clients became a minimum p95 delay of 400 ms. | Retransmissions repair most losses, so the stall was 1.2%. The delay needs both the distance and the loss. |
+| The same | Its minimum p95 delay for remote clients is 220 ms, which the distance guarantees, and not 400 ms. The same virtual-time test checks the exact delay and the share of lost packets. | The 400 ms assumed that over 5% of frames wait for a retransmission. Parity repairs a random part of the losses, and 1 of 20 runs measured 395 ms. An earlier guess, a stall of at least 2%, never landed. |

@@ -48,8 +48,8 @@ links: {us: `+emulatedLink+`, in: `+emulatedLink+`},
 rooms: [{size: 3, audience: 1, links: us, regions: us, join: {over: 1s}},
 {size: 2, links: in, regions: in, join: {over: 1s}}],
 faults: [{at: 11s, action: isolate-peers, target: "region:in"}]}`)
-	// A frame crosses the distance twice, and the retransmission of a lost packet adds a round trip.
-	checkFigure(t, "delay p95 in in, ms", result.Links["in"].DelayP95Millis, 400, 10_000)
+	// A frame crosses the distance twice. Package load tests the share of lost packets, whose effect here is random.
+	checkFigure(t, "delay p95 in in, ms", result.Links["in"].DelayP95Millis, 220, 10_000)
 	checkFigure(t, "longest acknowledgement, ms", result.Joins.AckMaxMillis, 260, 12_000)
 	expected := []string{"gateway-2", "gateway-4", "store-2", "store-4"}
 	if actual := slices.Sorted(slices.Values(result.Failover.Faults[0].Nodes)); !slices.Equal(actual, expected) {
