@@ -20,7 +20,8 @@ Behaviours changed on purpose: (1) no timeout ends the wait after a loss, and al
 | `TestStoreDoesNotContinueWithoutAReplacedMembersWrites` (expected failure) | The store continues, as a new generation | `TestIncompleteRecoveryWaitsForAnOperator`: the same disks on real processes; nothing is served until an operator acts, and the old roster never is. Also `TestIncompleteRecoveryStartsAGeneration`. |
 | `restoration/guard_test.go` | Moved | `generation/guard_test.go` |
 | `TestRoomThatItsOwnerHasForgottenIsAdopted` | 4; copies last 10 minutes, not 9 | `TestUnreportedRoomEnds`: within 1 s, not 2 minutes |
-| The simulator's `copyTracker` | 4 | A header on a rolled-back disk counts as a copy only once a node has reported it. This excuses more: a room whose holders all end, and whose old disk happens to be current. |
+| The simulator's `copyTracker` | 4 | A header on a rolled-back disk counts as a copy only once a node has reported it. This excuses more: a room whose holders all end, and whose old disk happens to be current. It also sees the copies of released rooms. |
+| `TestOpenFindingsKeepTheRoster` (expected failure) | Every copy is destroyed in both scenarios | They are replayed unmarked. The checker requires that the clients are told. |
 | `TestStoreReturnsToItsInitialSize`, `TestDrainedNodeWithRoomRegistersAgainAfterWipe` | 5 | Exact counts with the new keys; active records are counted |
 | `TestSecondRestore…SkipsMoreEpochs` (two), `TestOlderBackupContinuesAboveNewerOne…` (an hour after; without history), the end of `TestRestoredClusterResumesItsMembers` | 6 | `TestEachRestoreStartsAGeneration`. The process test checks the generation, and the client's roster and media after the second restore. |
 | `TestRestoreCompletesAnInterruptedRestore`, `TestRestoreKeepsTheRevisionsOfEqualKeys`, `TestNoFlippedBitChangesTheRestoredStore` | A restore writes a generation | The same, for every other key |

@@ -82,3 +82,11 @@ func (l *standbyLink) takeRosterDelta(message *wire.Replication) {
 		message.Roster = inherited.NewSnapshot()
 	}
 }
+
+// GetCopyVersion returns the roster version of the copy that the node keeps of room, also after its role has ended, or 0.
+func (n *Node) GetCopyVersion(room string) uint64 {
+	if copied := n.archive.GetCopy(room); copied != nil {
+		return copied.Header.Version
+	}
+	return 0
+}

@@ -142,7 +142,8 @@ func (l *lookup) checkEvidence() (mustWait bool) {
 	switch current := guard.GetOpenRecord(); {
 	case !l.header.LacksMember(l.request.Evidence.MemberID):
 		return false
-	case tokenGeneration == current.ID:
+	case tokenGeneration == current.ID && current.ID != generation.FirstID:
+		// A token of FirstID could be from another cluster with the same keys.
 		guard.ReportLoss()
 		return true
 	default:

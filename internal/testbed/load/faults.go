@@ -30,6 +30,9 @@ func (c *localCluster) injectFaults(ctx context.Context, plan *scenario.Plan, st
 		}
 	}
 	injector := harness.StartFaults(harness.FaultConfig{Loop: runner.Loop, Start: start, Plan: plan, Cluster: c, ReadClock: eventloop.ReadClock})
+	if c.mayLoseData {
+		go c.runOperator(ctx)
+	}
 	runner.Run(ctx)
 	faults, err := injector.GetFaults()
 	return faults, cmp.Or(err, diskError)
@@ -64,6 +67,7 @@ func (c *localCluster) selectRollbackImages() {
 func (c *localCluster) ApplyFault(name string, fault scenario.Fault) error {
 	process, action := c.processes[name], fault.Action
 	process.hasFault.Store(true)
+	process.isStoppedForGood.Store(fault.RecoverAfter == 0 && (fault.Action.EndsProcess() || fault.Action == scenario.ActionPause))
 	if blocked, isFound := isolations[action]; isFound {
 		if action == scenario.ActionPartition {
 			blocked.servers.PartitionSide = fault.GetPartitionSide()

@@ -44,13 +44,15 @@ func readRooms(ctx context.Context, rooms []*scenario.Room, readRoom func(*scena
 	return rosters, readers.Wait()
 }
 
-// waitForRestoration returns when a gateway first serves a roster, which none does while the nodes restore a lost store.
+// waitForRestoration returns when a gateway first serves a roster, which none does while a generation waits.
 func (c *localCluster) waitForRestoration(ctx context.Context) (isServed bool) {
 	api := &serverAPI{urls: c.GatewayURLs, keyring: c.Keyring}
 	for deadline := time.Now().Add(harness.RestorationTimeout); time.Now().Before(deadline) && ctx.Err() == nil; time.Sleep(readRetryDelay) {
 		if api.checkAccess(ctx) == nil {
 			return true
 		}
+		// No fault is undone after the run.
+		c.endGenerationWait(ctx, func(node *localProcess) bool { return node.hasFault.Load() })
 	}
 	return false
 }

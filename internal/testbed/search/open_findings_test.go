@@ -13,10 +13,6 @@ func TestOpenFindingsKeepTheFailoverDeadline(t *testing.T) {
 	checkOpenFindings(t, "testdata/open")
 }
 
-func TestOpenFindingsKeepTheRoster(t *testing.T) {
-	checkOpenFindings(t, "testdata/open-roster")
-}
-
 func TestOpenFindingsConverge(t *testing.T) {
 	checkOpenFindings(t, "testdata/open-convergence")
 }

@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/curvato/steadycall/internal/cluster/generation"
+	"github.com/curvato/steadycall/internal/cluster/schema"
+	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/sfu/control"
 	"github.com/curvato/steadycall/internal/testbed/checker"
@@ -25,6 +28,7 @@ func RunToConvergence(ctx context.Context, plan *scenario.Plan, options Options)
 		return nil, nil, err
 	}
 	run.ExcusesDestroyedRooms = true
+	divergence = s.checkGeneration()
 	owned, replicas := map[string][]control.RoomStatus{}, map[string][]control.RoomStatus{}
 	for _, node := range s.nodes {
 		if node.instance == nil {
@@ -46,6 +50,16 @@ func RunToConvergence(ctx context.Context, plan *scenario.Plan, options Options)
 		divergence = errors.Join(divergence, checkRoomState(run, room, owned[room.Name], replicas[room.Name], min(wire.MaxStandbys, len(s.nodes)-1)))
 	}
 	return run, divergence, nil
+}
+
+// checkGeneration fails if the generation still waits, or if one has started although the store has lost nothing.
+func (s *simulation) checkGeneration() error {
+	result := s.store.database.Apply(store.Transaction{Then: []store.Operation{{Kind: store.Get, Key: schema.GenerationKey}}})
+	record, err := generation.DecodeRecord(result.Entries[0])
+	if err == nil && (record.IsWaiting || !record.IsInitial && !s.store.hasLostData) {
+		err = fmt.Errorf("generation %s has IsWaiting %t and the ancestors %q, with hasLostData %t", record.ID, record.IsWaiting, record.Ancestors, s.store.hasLostData)
+	}
+	return err
 }
 
 func checkRoomState(run *checker.Run, room *scenario.Room, owners, standbys []control.RoomStatus, expectedStandbyCount int) error {

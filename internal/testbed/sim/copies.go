@@ -45,6 +45,9 @@ func (t *copyTracker) listLatestVersions() []uint64 {
 	heldVersions := map[string]uint64{}
 	for _, node := range t.nodes {
 		if node.instance != nil {
+			for _, room := range t.plan.Rooms {
+				heldVersions[room.Name] = max(heldVersions[room.Name], node.instance.node.GetCopyVersion(room.Name))
+			}
 			status := node.instance.node.GetStatus()
 			for _, room := range slices.Concat(status.OwnedRooms, status.StandbyRooms) {
 				heldVersions[room.Name] = max(heldVersions[room.Name], room.RosterVersion)
