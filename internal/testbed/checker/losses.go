@@ -51,7 +51,7 @@ func (r *Run) findTextLossTime() time.Duration {
 }
 
 // checkDestroyedRoom checks a room whose latest roster lost its last copy at lossAt. The promises hold until then.
-// Afterwards, each client must end its call or agree with the final read, and no version may name two changes.
+// Afterwards, each client must end its call or agree with the final read, and a generation may repeat no version.
 func checkDestroyedRoom(run *Run, roommates []*Subject, final *FinalRoster, lossAt time.Duration, verdict *Verdict) {
 	verdict.DestroyedRooms++
 	earlier := newRosterCheck(run, nil, verdict)
@@ -62,7 +62,7 @@ func checkDestroyedRoom(run *Run, roommates []*Subject, final *FinalRoster, loss
 
 	later := newRosterCheck(run, roommates, verdict)
 	later.setFinalRead(run, final)
-	later.checkVersionsAreUnique()
+	checkVersionsAreUnique(run, roommates, verdict)
 	for _, subject := range roommates {
 		if later.final != nil && subject.IsAdmitted() && subject.isPresentAtEnd {
 			if actual := subject.Record.History.buildRoster(); !slices.Equal(actual, later.final.Members) {
@@ -72,16 +72,15 @@ func checkDestroyedRoom(run *Run, roommates []*Subject, final *FinalRoster, loss
 	}
 }
 
-// checkVersionsAreUnique reports a version that names two changes.
-func (c *rosterCheck) checkVersionsAreUnique() {
-	for _, subject := range c.roommates {
+// checkVersionsAreUnique reports a version that names two changes within one generation.
+func checkVersionsAreUnique(run *Run, roommates []*Subject, verdict *Verdict) {
+	checks := map[string]*rosterCheck{}
+	for _, subject := range roommates {
 		for _, observed := range subject.Record.History.Changes {
-			c.addChange(logEntry{observed.Change, observed.At, subject.Identity})
-		}
-	}
-	if c.final != nil {
-		for _, change := range c.final.Changes {
-			c.addChange(logEntry{change, c.final.ReplyAt, "the final read"})
+			if checks[observed.Generation] == nil {
+				checks[observed.Generation] = newRosterCheck(run, roommates, verdict)
+			}
+			checks[observed.Generation].addChange(logEntry{observed.Change, observed.At, subject.Identity})
 		}
 	}
 }

@@ -55,6 +55,9 @@ func (c *ConnectionRecorder) HandleServerMessage(message *protocol.ServerMessage
 	if history := &r.record.History; message.Joined != nil && !message.Joined.IsProvisional && c.requestAt > history.LastConfirmation.Start {
 		history.LastConfirmation = Span{c.requestAt, r.getElapsed()}
 	}
+	if message.Joined != nil {
+		r.generation = message.Joined.Generation
+	}
 	if takeover := message.Takeover; takeover != nil && takeover.FailureAgeMillis == 0 {
 		r.record.PlannedEpochs = append(r.record.PlannedEpochs, profile.Epoch(takeover.Epoch))
 	}

@@ -118,6 +118,12 @@ func (r *Run) loseRoom(closedCount int) {
 func TestConfirmationsAndSnapshots(t *testing.T) {
 	resumeAt := func(r *Run, at time.Duration) { r.Records[1].History.LastConfirmation = Span{at, 40 * second} }
 	destroyed := map[int]time.Duration{0: 10 * second}
+	repeatVersion := func(r *Run, generation string) {
+		r.loseRoom(3)
+		change := protocol.RosterChange{Version: 3, Kind: protocol.ChangeLeave, Member: buildMember(1)}
+		history := &r.Records[0].History
+		r.DestroyedRooms, history.Changes = destroyed, append(history.Changes, ObservedChange{15 * second, change, generation})
+	}
 	checkRuns(t, PromiseRoster, func() *Run { return newRosterRun(3) }, map[string]runTest{
 		"resume that overlaps the leave": {func(r *Run) { r.addRemoval(200); resumeAt(r, 30*second) }, ""},
 		"resume after the leave":         {func(r *Run) { r.addRemoval(503); resumeAt(r, 32*second) }, "committed by 31.000s"},
@@ -129,9 +135,11 @@ func TestConfirmationsAndSnapshots(t *testing.T) {
 			r.skipVersions()
 			r.Records[0].History.Replacements[0].Members = r.FinalRosters[0].Members[:2]
 		}, "it lacks [{3 m2"},
-		"lost roster with a surviving copy": {func(r *Run) { r.loseRoom(3) }, "the final read at version 0"},
-		"lost roster without a copy":        {func(r *Run) { r.loseRoom(3); r.DestroyedRooms = destroyed }, ""},
-		"client is not told of the loss":    {func(r *Run) { r.loseRoom(2); r.DestroyedRooms = destroyed }, "m2 lists"},
+		"lost roster with a surviving copy":     {func(r *Run) { r.loseRoom(3) }, "the final read at version 0"},
+		"lost roster without a copy":            {func(r *Run) { r.loseRoom(3); r.DestroyedRooms = destroyed }, ""},
+		"client is not told of the loss":        {func(r *Run) { r.loseRoom(2); r.DestroyedRooms = destroyed }, "m2 lists"},
+		"version repeats in a later generation": {func(r *Run) { repeatVersion(r, "later") }, ""},
+		"version repeats in its generation":     {func(r *Run) { repeatVersion(r, "") }, "version 3 is"},
 		"disagreement before the loss": {func(r *Run) {
 			r.loseRoom(3)
 			r.DestroyedRooms = destroyed

@@ -35,7 +35,7 @@ func newRosterRun(memberCount int) *Run {
 func (r *Run) announceChange(at time.Duration, change protocol.RosterChange) {
 	for _, record := range r.Records {
 		if record.EndAt > at {
-			record.History.Changes = append(record.History.Changes, ObservedChange{at, change})
+			record.History.Changes = append(record.History.Changes, ObservedChange{At: at, Change: change})
 		}
 	}
 }
