@@ -122,11 +122,3 @@ func (n *Node) GetStatus() Status {
 	}
 	return status
 }
-
-// GetCopyVersion returns the roster version of the node's copy of room, which outlasts its role there, or 0.
-func (n *Node) GetCopyVersion(room string) uint64 {
-	if copied := n.archive.GetCopy(room); copied != nil {
-		return copied.Header.Version
-	}
-	return 0
-}

@@ -62,7 +62,9 @@ func checkDestroyedRoom(run *Run, roommates []*Subject, final *FinalRoster, loss
 
 	later := newRosterCheck(run, roommates, verdict)
 	later.setFinalRead(run, final)
-	checkVersionsAreUnique(run, roommates, verdict)
+	if !run.hasUnwitnessedRollback() {
+		checkVersionsAreUnique(run, roommates, verdict)
+	}
 	for _, subject := range roommates {
 		if later.final != nil && subject.IsAdmitted() && subject.isPresentAtEnd {
 			if actual := subject.Record.History.buildRoster(); !slices.Equal(actual, later.final.Members) {
@@ -70,6 +72,21 @@ func checkDestroyedRoom(run *Run, roommates []*Subject, final *FinalRoster, loss
 			}
 		}
 	}
+}
+
+// hasUnwitnessedRollback reports whether faults rolled a disk back and ended every node and gateway. The disk then
+// continues its generation, since no process can tell it from a current one.
+func (r *Run) hasUnwitnessedRollback() bool {
+	hasRollback, endedNames := false, map[string]bool{}
+	for _, fault := range r.Faults {
+		action := scenario.Action(fault.Action)
+		if hasRollback = hasRollback || action == scenario.ActionRollback; action.EndsProcess() {
+			for _, name := range slices.Concat(fault.ListProcesses("sfu"), fault.ListProcesses("gateway")) {
+				endedNames[name] = true
+			}
+		}
+	}
+	return hasRollback && len(endedNames) == r.Plan.Scenario.Cluster.SFUNodes+r.Plan.Scenario.Cluster.Gateways
 }
 
 // checkVersionsAreUnique reports a version that names two changes within one generation.
