@@ -6,6 +6,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+	"github.com/curvato/steadycall/internal/sfu/session"
 )
 
 // A sender whose own link is out cannot be heard in a new term. The owner proves instead that the link is
@@ -47,21 +48,21 @@ func (m *member) isReturnAwaited() bool {
 
 // isAbsenceProvable reports whether the member is offline through its own link, and would reach this node if that returned.
 func (m *member) isAbsenceProvable() bool {
-	switch s := m.session; {
+	switch s := m.getSession(); {
 	case s == nil || m.hasJustReturned() || !m.hasOwnOutage() || !m.isMediaExpected() && !m.isReturnAwaited():
 		return false
-	case s.state.Replica == nil:
+	case m.state.Session.Replica == nil:
 		// A client that has answered the offer keeps checking this node.
-		return s.state.RemoteFingerprint != "" && m.attachment != nil
+		return m.state.Session.RemoteFingerprint != "" && m.attachment != nil
 	default:
-		return s.state.Replica.Media.IsOffline
+		return m.state.Session.Replica.Media.IsOffline
 	}
 }
 
 // isAttachedWithoutMedia reports whether a gateway routes the member to this node, which has its keys and gets none of its media.
 func (m *member) isAttachedWithoutMedia() bool {
-	s := m.session
-	return m.attachment != nil && s != nil && s.state.Replica != nil && (!s.hasInput || s.isOffline)
+	s := m.getSession()
+	return m.attachment != nil && s != nil && m.state.Session.Replica != nil && (!s.HasInput() || s.IsOffline())
 }
 
 func (m *member) probeAbsence() {
@@ -69,15 +70,15 @@ func (m *member) probeAbsence() {
 	proof.isUnresponsive = proof.isUnresponsive && m.isAttachedWithoutMedia()
 	if !m.isAbsenceProvable() {
 		proof.startTime = 0
-		if m.isAttachedWithoutMedia() && now.Sub(m.session.startTime) >= unresponsiveMargin/2 {
-			m.room.sendCommand(mediaplane.ProbeAbsence{Key: newSessionKey(m.room.key, &m.state)})
+		if m.isAttachedWithoutMedia() && now.Sub(m.getSession().GetStartTime()) >= unresponsiveMargin/2 {
+			m.room.sendCommand(mediaplane.ProbeAbsence{Key: session.NewKey(m.room.key, &m.state)})
 		}
 		return
 	}
 	if proof.sessionID != m.state.Session.ID {
 		proof.sessionID, proof.startTime, proof.checkTime = m.state.Session.ID, 0, 0
 	}
-	m.room.sendCommand(mediaplane.ProbeAbsence{Key: newSessionKey(m.room.key, &m.state), IsForProof: true, SendsCheck: now.Sub(proof.checkTime) >= absenceCheckInterval})
+	m.room.sendCommand(mediaplane.ProbeAbsence{Key: session.NewKey(m.room.key, &m.state), IsForProof: true, SendsCheck: now.Sub(proof.checkTime) >= absenceCheckInterval})
 }
 
 func (m *member) handleAbsenceProbe(result mediaplane.AbsenceProbed) {
@@ -103,14 +104,5 @@ func (m *member) handleAbsenceProbe(result mediaplane.AbsenceProbed) {
 	}
 	if provenTime := result.Time.Add(-delay); proof.startTime != 0 && provenTime >= proof.startTime {
 		proof.provenTime = provenTime
-	}
-}
-
-// handleMoveTimeout keeps the session of a client that is known to be offline, since only its checks prove that.
-func (s *session) handleMoveTimeout() {
-	if m := s.member; m.absence.startTime != 0 {
-		s.moveTimer.SetAfter(moveTimeout)
-	} else {
-		m.replaceSession("the client did not move to the new owner")
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/media/forwarder"
 	"github.com/curvato/steadycall/internal/sfu/enforcement"
+	"github.com/curvato/steadycall/internal/sfu/session"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -201,12 +202,12 @@ func (r *room) queryIdentityStats(request *wire.AdminRequest, reply func(wire.Ad
 
 func (m *member) queryStats(done func(wire.MemberStats)) {
 	stats := wire.MemberStats{IsAttached: m.attachment != nil, IsProtected: m.isProtected()}
-	if m.session == nil {
+	if m.getSession() == nil {
 		done(stats)
 		return
 	}
-	stats.IsMediaConnected = m.session.isPathAlive
-	m.room.node.workers.queryStats(newSessionKey(m.room.key, &m.state), func(media forwarder.ParticipantStats) {
+	stats.IsMediaConnected = m.getSession().IsPathAlive()
+	m.room.node.workers.queryStats(session.NewKey(m.room.key, &m.state), func(media forwarder.ParticipantStats) {
 		stats.Media = media
 		done(stats)
 	})

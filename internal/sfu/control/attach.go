@@ -117,7 +117,7 @@ func (m *member) bindAttachment(a *attachment) {
 		return
 	}
 	m.recordPresence()
-	isReturning := m.hasQuit() && m.session != nil && !m.session.hasInput
+	isReturning := m.hasQuit() && m.getSession() != nil && !m.getSession().HasInput()
 	m.setConnectionClosed(false)
 	if isReturning {
 		r.awaitNewSession(m.state.Record.ID)

@@ -7,6 +7,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+	"github.com/curvato/steadycall/internal/sfu/session"
 )
 
 const (
@@ -107,8 +108,8 @@ func (r *room) handleOwnDrop(owner roster.Grant) {
 func (r *room) listFollowedSessions() (keys []mediaplane.SessionKey) {
 	isRecent := r.node.loop.Now().Sub(r.takeoverTime) < nominationTimeout
 	for _, m := range r.members.ListValues() {
-		if m.session != nil && (m.session.isNominated || isRecent) {
-			keys = append(keys, newSessionKey(r.key, &m.state))
+		if m.getSession() != nil && (m.getSession().IsNominated() || isRecent) {
+			keys = append(keys, session.NewKey(r.key, &m.state))
 		}
 	}
 	return keys
@@ -123,8 +124,8 @@ func (n *Node) handleDismissalAck(ack *wire.DismissalAck) {
 	r.scheduleEnforcement()
 	// A client never returns to a lower epoch within a session.
 	for _, key := range ack.FollowedSessions {
-		if s := r.getSession(key); s != nil {
-			s.member.replaceSession("the client has followed a standby that has lost its grant")
+		if m := r.getSessionMember(key); m != nil {
+			m.replaceSession("the client has followed a standby that has lost its grant")
 		}
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
-	"github.com/curvato/steadycall/protocol"
 )
 
 // HandleEnvelope implements wire.Handler.
@@ -132,35 +131,34 @@ func (n *Node) HandleEvent(event mediaplane.Event) {
 	case mediaplane.SessionStats:
 		n.workers.handleStats(event)
 	case mediaplane.PathChanged:
-		if session := n.getSession(event.Key); session != nil {
-			session.handlePathChange(event)
+		if m := n.getSessionMember(event.Key); m != nil {
+			m.handlePathChange(event)
 		} else if standby := n.getStandbyRoom(event.Key.Room); standby != nil {
 			standby.handlePathChange(event)
 		}
 	case mediaplane.NominationIgnored:
-		if session := n.getSession(event.Key); session != nil {
-			session.member.handleIgnoredNomination()
+		if m := n.getSessionMember(event.Key); m != nil {
+			m.handleIgnoredNomination()
 		}
 	case mediaplane.ReplicaChanged:
-		if session := n.getSession(event.Key); session != nil {
-			session.handleReplica(event.Replica)
+		if m := n.getSessionMember(event.Key); m != nil {
+			m.handleReplica(event.Replica)
 		}
 	case mediaplane.SlotsChanged:
-		if session := n.getSession(event.Key); session != nil {
-			session.handleSlots(event.Slots)
+		if m := n.getSessionMember(event.Key); m != nil {
+			m.handleSlots(event.Slots)
 		}
 	case mediaplane.EncodingsChanged:
-		if session := n.getSession(event.Key); session != nil {
-			session.encodings = &event.Encodings
-			session.member.send(protocol.ServerMessage{Encodings: session.encodings})
+		if m := n.getSessionMember(event.Key); m != nil {
+			m.getSession().SendEncodings(event.Encodings)
 		}
 	case mediaplane.SpeakersChanged:
 		if room := n.getRoom(event.Room.Name, event.Room.Epoch); room != nil {
 			room.handleSpeakers(event.Speakers)
 		}
 	case mediaplane.AbsenceProbed:
-		if session := n.getSession(event.Key); session != nil {
-			session.member.handleAbsenceProbe(event)
+		if m := n.getSessionMember(event.Key); m != nil {
+			m.handleAbsenceProbe(event)
 		}
 	case mediaplane.StrayAudio:
 		n.relayStrayAudio(event)

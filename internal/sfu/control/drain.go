@@ -77,7 +77,7 @@ func (r *room) advanceMove() {
 		return
 	}
 	// The wait in this node's own restart queue is not held against a client.
-	if r.move.target == nil && slices.ContainsFunc(r.members.ListValues(), func(m *member) bool { return m.session != nil && m.session.isQueued }) {
+	if r.move.target == nil && slices.ContainsFunc(r.members.ListValues(), func(m *member) bool { return m.getSession() != nil && m.getSession().IsRestartQueued() }) {
 		r.move.startTime = r.node.loop.Now()
 	}
 	age := r.node.loop.Now().Sub(r.move.startTime)
@@ -94,7 +94,7 @@ func (r *room) advanceMove() {
 		return
 	}
 	for _, m := range r.members.ListValues() {
-		if link != r.move.target && age < protectionTimeout && m.session != nil && (!link.hasChecked(m) || len(m.state.Session.PreviousICE) > 0) {
+		if link != r.move.target && age < protectionTimeout && m.getSession() != nil && (!link.hasChecked(m) || len(m.state.Session.PreviousICE) > 0) {
 			return
 		}
 	}

@@ -38,13 +38,13 @@ func (r *room) isOptionalMovePostponed(target *standbyLink) bool {
 func (r *room) mayHaveClientOutage() bool {
 	n := r.node
 	return n.getAcknowledgementAge() < memberTimeout && slices.ContainsFunc(r.members.ListValues(), func(m *member) bool {
-		return m.connectTime != 0 && (n.isMediaSilent() || !m.isConnected())
+		return m.negotiator.GetConnectTime() != 0 && (n.isMediaSilent() || !m.isConnected())
 	})
 }
 
 // isKnownTo reports whether the member is connected, and has answered an offer that lists the standby.
 func (l *standbyLink) isKnownTo(m *member) bool {
-	return m.isConnected() && (l.canReach(m) || m.session.isListed(l) && m.state.Session.ICE.RemoteUsername != "")
+	return m.isConnected() && (l.canReach(m) || m.getSession().IsListed(l.Epoch) && m.state.Session.ICE.RemoteUsername != "")
 }
 
 // canStandbyReachAnyClient reports whether the peer at address has a checked path in some room of this node.

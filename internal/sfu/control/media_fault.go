@@ -128,18 +128,13 @@ func (r *room) hasJustMoved() bool {
 	return r.takeoverTime != 0 && r.previousOwner == "" && !r.isFromDrain && r.node.loop.Now().Sub(r.takeoverTime) < moveCooldown
 }
 
-func (m *member) isConnected() bool { return m.session != nil && m.session.isPathAlive }
-
-// isConnecting reports whether the client has answered the session's offer, and has never reached this node with it.
-func (s *session) isConnecting() bool {
-	return s.state.RemoteFingerprint != "" && s.state.Replica == nil && !s.isPathAlive && !s.isNominated
-}
+func (m *member) isConnected() bool { return m.getSession() != nil && m.getSession().IsPathAlive() }
 
 // listInitialStandbys returns the standbys for the first offer of the member's next session. They are listed only after a failure
 // to connect, or a loss of the path while no client answers this node, to tell a fault of this node from one of the client.
 func (m *member) listInitialStandbys() []*standbyLink {
 	n := m.room.node
-	hasPathFailed := m.session != nil && (m.session.isConnecting() || m.session.isHandshakeStalled()) || m.hasOnlySignalling() && n.outboundSilence.hasSilentSessions
+	hasPathFailed := m.getSession() != nil && (m.getSession().IsConnecting() || m.getSession().IsHandshakeStalled()) || m.hasOnlySignalling() && n.outboundSilence.hasSilentSessions
 	if !n.hasMediaFault() && !hasPathFailed {
 		return nil
 	}
@@ -152,20 +147,20 @@ func (r *room) checkConnectionAttempts() {
 	var failed []*member
 	connectedCount := 0
 	for _, m := range r.members.ListValues() {
-		s := m.session
+		s := m.getSession()
 		if m.isConnected() {
 			connectedCount++
 		}
-		if s == nil || !s.isConnecting() {
+		if s == nil || !s.IsConnecting() {
 			continue
 		}
-		attempt := &s.attempt
+		attempt := &m.attempt
 		switch {
 		case attempt.startTime == 0:
 			attempt.startTime = now
-		case len(s.state.StandbyEpochs) == 0:
+		case len(m.state.Session.StandbyEpochs) == 0:
 			age := now.Sub(attempt.startTime)
-			isOverdue := age >= unconnectedTimeout && n.outboundSilence.hasSilentSessions || age >= lostPathTimeout && m.connectTime != 0
+			isOverdue := age >= unconnectedTimeout && n.outboundSilence.hasSilentSessions || age >= lostPathTimeout && m.negotiator.GetConnectTime() != 0
 			if isOverdue && m.attachment != nil && r.getLiveStandby() != nil {
 				m.replaceSession("the client has not reached the room's owner")
 			}

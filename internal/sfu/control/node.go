@@ -216,9 +216,9 @@ func (n *Node) getRoom(name string, epoch profile.Epoch) *room {
 	return nil
 }
 
-func (n *Node) getSession(key mediaplane.SessionKey) *session {
+func (n *Node) getSessionMember(key mediaplane.SessionKey) *member {
 	if room := n.getRoom(key.Room.Name, key.Room.Epoch); room != nil {
-		return room.getSession(key)
+		return room.getSessionMember(key)
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+	"github.com/curvato/steadycall/internal/sfu/session"
 )
 
 const (
@@ -167,7 +168,7 @@ func (c *pathComparison) measureStandbyPaths() {
 }
 
 func (c *pathComparison) addSample(room mediaplane.RoomKey, state *wire.MemberState) *pathSample {
-	sample := &pathSample{key: newSessionKey(room, state), identity: state.Record.Identity, lostCount: -1}
+	sample := &pathSample{key: session.NewKey(room, state), identity: state.Record.Identity, lostCount: -1}
 	c.samples = append(c.samples, sample)
 	c.node.workers.sendCommand(mediaplane.MeasurePath{Key: sample.key})
 	return sample

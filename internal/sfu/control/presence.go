@@ -40,7 +40,7 @@ func (m *member) checkPresence() {
 func (m *member) updateAbsence() (isOverdue bool) {
 	r := m.room
 	now := r.node.monitor.GetRunningTime()
-	if m.attachment != nil || m.session != nil && m.session.isPathAlive || m.mayAwaitLostGateway() || m.mayAwaitSaturatedGateway() {
+	if m.attachment != nil || m.getSession() != nil && m.getSession().IsPathAlive() || m.mayAwaitLostGateway() || m.mayAwaitSaturatedGateway() {
 		m.presenceTime = now
 	}
 	r.node.creditOutage(0)
@@ -103,8 +103,8 @@ func (m *member) setConnectionClosed(isClosed bool) {
 		m.state.HasClosedConnection = isClosed
 		m.markChanged(true)
 	}
-	if s := m.session; isClosed && s != nil && s.withheldReplica != nil {
-		s.handleReplica(s.withheldReplica)
+	if s := m.getSession(); isClosed && s != nil && s.GetWithheldReplica() != nil {
+		m.handleReplica(s.GetWithheldReplica())
 	}
 }
 

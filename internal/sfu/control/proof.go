@@ -81,8 +81,8 @@ func (r *room) updateBeaconProof() {
 	}
 	if now.Sub(state.standbySilenceTime) < maxDepartureDelay {
 		for _, m := range r.members.ListValues() {
-			if m.session != nil && m.session.unreachableTime.Sub(state.standbySilenceTime) > minDepartureDelay {
-				state.departureTime = max(state.departureTime, m.session.unreachableTime)
+			if m.getSession() != nil && m.getSession().GetUnreachableTime().Sub(state.standbySilenceTime) > minDepartureDelay {
+				state.departureTime = max(state.departureTime, m.getSession().GetUnreachableTime())
 			}
 		}
 		state.clusterTerm.Start = max(state.clusterTerm.Start, state.departureTime)
@@ -140,12 +140,12 @@ func (r *room) sendBeaconProof() {
 		}
 	}
 	for _, m := range r.members.ListValues() {
-		if publishing := getEffectiveRecord(&m.state).Publishing; publishing != (protocol.Publishing{}) && m.state.Record.Rights.CanPublish &&
+		if publishing := m.state.GetEffectiveRecord().Publishing; publishing != (protocol.Publishing{}) && m.state.Record.Rights.CanPublish &&
 			(m.isMediaExpected() || m.isReturnAwaited()) {
 			sender := beacon.Sender{MemberID: m.state.Record.ID, Publishing: publishing, IsInherited: !m.hasJoinedThisOwner(), HasOwnOutage: m.hasOwnOutage()}
 			sender.AbsenceTime, sender.IsUnresponsive = m.absence.provenTime, m.absence.isUnresponsive
 			if !sender.IsInherited {
-				sender.ConnectTime = m.connectTime
+				sender.ConnectTime = m.negotiator.GetConnectTime()
 			}
 			proof.Senders = append(proof.Senders, sender)
 		}
@@ -175,16 +175,16 @@ func (m *member) hasJoinedThisOwner() bool {
 
 // detectOwnOutage sets HasOwnOutage, which outlasts the member's session and this owner.
 func (m *member) detectOwnOutage() {
-	s, state := m.session, &m.room.beaconProof
+	s, state := m.getSession(), &m.room.beaconProof
 	if m.state.HasOwnOutage || s == nil || m.room.node.isMediaSilent() {
 		return
 	}
 	var outage beacon.Term
 	switch {
-	case s.state.Replica == nil:
-		outage = beacon.Term{Start: s.startTime, End: s.startTime.Add(failedHandshakeTime)}
-	case s.hasInput && s.isOffline && s.state.Replica.Media.IsOffline:
-		outage = beacon.Term{Start: s.unreachableTime.Add(-ownOutageLead), End: s.unreachableTime.Add(ownOutageLag)}
+	case m.state.Session.Replica == nil:
+		outage = beacon.Term{Start: s.GetStartTime(), End: s.GetStartTime().Add(failedHandshakeTime)}
+	case s.HasInput() && s.IsOffline() && m.state.Session.Replica.Media.IsOffline:
+		outage = beacon.Term{Start: s.GetUnreachableTime().Add(-ownOutageLead), End: s.GetUnreachableTime().Add(ownOutageLag)}
 	default:
 		return
 	}
@@ -197,16 +197,16 @@ func (m *member) detectOwnOutage() {
 
 // hasOwnOutage reports whether the event that started the term cannot explain an absence of the member.
 func (m *member) hasOwnOutage() bool {
-	s, state, drain := m.session, &m.room.beaconProof, m.room.node.drain
+	s, state, drain := m.getSession(), &m.room.beaconProof, m.room.node.drain
 	switch termStart := state.clusterTerm.Start; {
 	case m.state.HasOwnOutage:
 		return true
-	case s == nil || s.state.Replica == nil:
+	case s == nil || m.state.Session.Replica == nil:
 		return false
-	case !s.hasInput:
-		return s.wasOfflineAtTakeover || s.isInherited && m.room.isFromDrain
+	case !s.HasInput():
+		return s.WasOfflineAtTakeover() || s.IsInherited() && m.room.isFromDrain
 	case termStart == state.departureTime:
-		return s.unreachableTime != 0 && s.unreachableTime.Sub(state.standbySilenceTime) <= minDepartureDelay
+		return s.GetUnreachableTime() != 0 && s.GetUnreachableTime().Sub(state.standbySilenceTime) <= minDepartureDelay
 	default:
 		return drain != nil && termStart == drain.startTime
 	}
@@ -217,8 +217,8 @@ func (m *member) hasOwnOutage() bool {
 func (m *member) isMediaExpected() bool {
 	state, replica := &m.state, m.state.Session.Replica
 	isOffline := replica != nil && replica.Media.IsOffline && !m.room.node.isMediaSilent()
-	isClosed := state.HasClosedConnection && (m.session == nil || isOffline) && (m.connectTime != 0 || !m.wasConnectingAtTakeover)
-	isNew := m.hasJoinedThisOwner() && m.connectTime == 0
+	isClosed := state.HasClosedConnection && (m.getSession() == nil || isOffline) && (m.negotiator.GetConnectTime() != 0 || !m.negotiator.WasConnectingAtTakeover())
+	isNew := m.hasJoinedThisOwner() && m.negotiator.GetConnectTime() == 0
 	return !isNew && !isClosed && !state.IsLeaving && !state.Record.IsSignallingOnly
 }
 

@@ -3,8 +3,6 @@ package control
 import (
 	"time"
 
-	"github.com/curvato/steadycall/internal/cluster/roster"
-	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -12,27 +10,19 @@ import (
 // client. It exceeds the 3 s of silence after which a client resumes. A longer one refuses more genuine unmutes.
 const muteDeliveryTimeout = 5 * time.Second
 
-// getEffectiveRecord returns the committed record with the member's latest update applied, which
-// may wait for the store. It decides what is forwarded; clients see only the committed record.
-func getEffectiveRecord(state *wire.MemberState) roster.Record {
-	return state.Record.ApplyUpdate(state.LatestUpdate)
-}
-
 func (m *member) handleUpdate(update protocol.Update) {
 	if !m.state.Record.Rights.CanPublish && update.Publishing != (protocol.Publishing{}) {
 		m.sendError(protocol.ErrorForbidden, "the token does not have the publish right")
 		return
 	}
 	isEstimated := update.RequestVersions == nil
-	if update.Sequence > getEffectiveRecord(&m.state).UpdateSequence {
+	if update.Sequence > m.state.GetEffectiveRecord().UpdateSequence {
 		if isEstimated {
 			update.RequestVersions = m.estimateRequestVersions(update)
 		}
 		m.state.LatestUpdate = update
 		m.markChanged(true)
-		if m.session != nil {
-			m.session.sendToWorker()
-		}
+		m.negotiator.UpdateWorker()
 	}
 	r, latest := m.room, m.state.LatestUpdate
 	stage := func() {
@@ -56,7 +46,7 @@ func (m *member) handleUpdate(update protocol.Update) {
 // estimateRequestVersions dates the requests in an update that has no RequestVersions. While the client may
 // not know of a mute, the update overrides it only if the client can have had no other reason to send it.
 func (m *member) estimateRequestVersions(update protocol.Update) *protocol.SourceVersions {
-	record := getEffectiveRecord(&m.state)
+	record := m.state.GetEffectiveRecord()
 	isMuteDelivered := record.UpdateSequence == m.state.Record.UpdateSequence &&
 		m.room.node.loop.Now().Sub(m.recordSendTime) >= muteDeliveryTimeout
 	hasOtherChange := update.Publishing != record.GetRequestedSources() || update.Sequence > record.UpdateSequence+1

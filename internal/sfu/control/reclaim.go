@@ -15,12 +15,12 @@ const reclaimDelay = 6 * time.Second
 // isReclaimable reports whether the member is attached, its media stopped when a lost standby
 // could take over, and its own link works: it answers ICE checks, or has connected to a gateway since.
 func (m *member) isReclaimable() bool {
-	a, s, now := m.attachment, m.session, m.room.node.loop.Now()
-	if a == nil || s == nil || !s.isOffline || m.departureTime <= s.startTime || now.Sub(m.departureTime) < reclaimDelay {
+	a, s, now := m.attachment, m.getSession(), m.room.node.loop.Now()
+	if a == nil || s == nil || !s.IsOffline() || m.departureTime <= s.GetStartTime() || now.Sub(m.departureTime) < reclaimDelay {
 		return false
 	}
 	// After an outage of its own, a client's media trails its resume.
-	return s.isPathAlive || a.arrivalTime > m.departureTime && now.Sub(a.arrivalTime) >= 2*returnTimeout
+	return s.IsPathAlive() || a.arrivalTime > m.departureTime && now.Sub(a.arrivalTime) >= 2*returnTimeout
 }
 
 // reclaimClients replaces the sessions of such clients once they are attached, and a write has shown that this node is the owner.

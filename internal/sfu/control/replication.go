@@ -83,9 +83,9 @@ func (l *standbyLink) hasChecked(m *member) bool {
 }
 
 func (l *standbyLink) handlePath(path *wire.StandbyPath) {
-	if s := l.room.getSession(path.Key); s != nil {
+	if m := l.room.getSessionMember(path.Key); m != nil {
 		l.paths[path.Key.MemberID] = path
-		s.releaseNominationIfChecked()
+		m.getSession().ReleaseNominationIfChecked()
 	}
 }
 
@@ -239,8 +239,8 @@ func (l *standbyLink) handleAck(ack *wire.ReplicationAck) {
 
 func (r *room) addStandbysToSessions() {
 	for _, member := range r.members.ListValues() {
-		if member.session != nil {
-			member.session.addStandbys()
+		if member.getSession() != nil {
+			member.getSession().AddStandbys()
 		}
 	}
 }

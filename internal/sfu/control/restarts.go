@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/sfu/session"
 )
 
 const (
@@ -17,7 +18,7 @@ const (
 // restartQueue paces the ICE restarts of a node, in the order of their requests.
 type restartQueue struct {
 	node     *Node
-	sessions []*session
+	sessions []*session.Session
 	timer    *eventloop.Timer
 	nextTime eventloop.Time
 }
@@ -28,11 +29,9 @@ func newRestartQueue(node *Node) *restartQueue {
 	return queue
 }
 
-func (q *restartQueue) enqueue(s *session) {
-	if !s.isQueued {
-		s.isQueued, q.sessions = true, append(q.sessions, s)
-		q.timer.SetNoLaterThan(q.nextTime)
-	}
+func (q *restartQueue) enqueue(s *session.Session) {
+	q.sessions = append(q.sessions, s)
+	q.timer.SetNoLaterThan(q.nextTime)
 }
 
 func (q *restartQueue) getSpacing() time.Duration {
@@ -43,9 +42,8 @@ func (q *restartQueue) getSpacing() time.Duration {
 func (q *restartQueue) startNext() {
 	for hasStarted := false; !hasStarted && len(q.sessions) > 0; q.sessions = q.sessions[1:] {
 		s := q.sessions[0]
-		s.isQueued, q.sessions[0] = false, nil
-		if hasStarted = s.member.session == s && s.needsRestart(); hasStarted {
-			s.restartICE(holdTimeout)
+		q.sessions[0] = nil
+		if hasStarted = s.RestartIfNeeded(); hasStarted {
 			q.nextTime = q.node.loop.Now().Add(q.getSpacing())
 		}
 	}

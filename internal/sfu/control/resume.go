@@ -100,8 +100,8 @@ func (m *member) isConfirmedByClaim(request *wire.Attach) bool {
 
 // needsSignallingNow reports whether provisionalDelay could delay the client's media, or would pass in vain.
 func (m *member) needsSignallingNow(request *wire.Attach) bool {
-	s := m.session
-	isSessionSettled := s != nil && s.state.ID == request.SessionID && !s.isInherited && s.pendingOffer == nil
+	s := m.getSession()
+	isSessionSettled := s != nil && m.state.Session.ID == request.SessionID && !s.IsInherited() && !s.HasPendingOffer()
 	isSessionWorking := isSessionSettled && !request.IsMediaSilent && !request.IsSessionLost
 	return request.SessionID != 0 && !isSessionWorking || request.IsReattachment || m.room.node.storePath.isFailing()
 }

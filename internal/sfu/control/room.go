@@ -11,6 +11,7 @@ import (
 	"github.com/curvato/steadycall/internal/media/beacon"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+	"github.com/curvato/steadycall/internal/sfu/session"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -70,6 +71,7 @@ type room struct {
 	// pacedMembers holds the members whose update waits for its turn.
 	pacedMembers []*member
 
+	sessionConfig *session.Config
 	// standbys is in epoch order. appointed replaces it once the new grants are committed.
 	standbys, appointed []*standbyLink
 	move                *move
@@ -78,10 +80,8 @@ type room struct {
 	// previousOwner is the address from which the room was taken at takeoverTime.
 	previousOwner string
 	takeoverTime  eventloop.Time
-	// failureTime is when that node last answered, or 0.
-	failureTime eventloop.Time
-	isFromDrain bool
-	dampedUntil eventloop.Time
+	isFromDrain   bool
+	dampedUntil   eventloop.Time
 
 	// participantCount, reservedCount, hintedCount and replicatedCount are the room's part of the node's sums.
 	participantCount, reservedCount, hintedCount, replicatedCount int
@@ -103,6 +103,7 @@ func (n *Node) addRoom(key mediaplane.RoomKey) *room {
 		attachments: map[*attachment]struct{}{}, rateLimiters: map[string]wire.RateLimiter{}, lastSerial: uint64(key.Epoch) << serialBits,
 		growthEndTime: n.loop.Now().Add(growthPeriod), occupiedTime: n.loop.Now(), attachedTime: n.loop.Now(),
 	}
+	r.sessionConfig = r.newSessionConfig()
 	r.timer = n.loop.RunAfter(roomTickInterval, r.runTick)
 	n.rooms.Put(key.Name, r)
 	return r
@@ -262,7 +263,7 @@ func (r *room) close(owner roster.Grant, closeDelay time.Duration) {
 	r.updateCounts()
 	n.rooms.Delete(r.key.Name)
 	for _, member := range r.members.ListValues() {
-		member.stopSession()
+		member.negotiator.Stop()
 	}
 	// The order of this iteration has no effect on any output.
 	for attachment := range r.attachments {
@@ -294,9 +295,10 @@ func (r *room) allocateSerial() uint64 {
 	return r.lastSerial
 }
 
-func (r *room) getSession(key mediaplane.SessionKey) *session {
-	if member := r.members.Get(key.MemberID); member != nil && member.session != nil && member.state.Session.ID == key.SessionID {
-		return member.session
+// getSessionMember returns the member whose present session has key, or nil.
+func (r *room) getSessionMember(key mediaplane.SessionKey) *member {
+	if member := r.members.Get(key.MemberID); member != nil && member.getSession() != nil && member.state.Session.ID == key.SessionID {
+		return member
 	}
 	return nil
 }

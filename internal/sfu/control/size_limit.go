@@ -22,8 +22,6 @@ const (
 	// Each client whose video passes requires affectedPerWorkingClient affected ones, up to maxRequiredAffectedCount.
 	// A static picture needs no large packet, so on a large node some video always passes.
 	affectedPerWorkingClient, maxRequiredAffectedCount = 3, 8
-	// stalledHandshakeTime covers the retransmissions of a DTLS flight in its first second.
-	stalledHandshakeTime = 2 * time.Second
 	// ipv6SiteBits is the prefix length that a site usually gets.
 	ipv6SiteBits = 48
 )
@@ -117,7 +115,7 @@ func (n *Node) findSizeLimitedRooms(direction forwarder.Direction) (rooms []*roo
 			rooms = append(rooms, r)
 		}
 		for _, m := range affected {
-			if site, isPublic := getSite(m.session.clientAddress); !isPublic || !sites[site] {
+			if site, isPublic := getSite(m.getSession().GetClientAddress()); !isPublic || !sites[site] {
 				identities[m.state.Record.Identity], sites[site] = true, true
 			}
 		}
@@ -162,14 +160,9 @@ func (m *member) hasVideo(direction forwarder.Direction) bool {
 	}
 }
 
-// isHandshakeStalled reports whether the session's checks succeed, and its DTLS handshake, whose packets are larger, does not.
-func (s *session) isHandshakeStalled() bool {
-	return s.isNominated && s.state.Replica == nil && s.member.room.node.loop.Now().Sub(s.startTime) >= stalledHandshakeTime
-}
-
 // hasStalledHandshakes reports whether that holds for two sessions, since the first of which no handshake has completed on this node.
 func (m *member) hasStalledHandshakes() bool {
-	return m.stalledSessionTime > m.room.node.handshakeTime && m.session.isHandshakeStalled()
+	return m.stalledSessionTime > m.room.node.handshakeTime && m.getSession().IsHandshakeStalled()
 }
 
 // getSite returns the prefix whose clients may share a link. Clients that share an address which is not public

@@ -60,8 +60,8 @@ func (r *room) checkAwaitedSenders() {
 		if m == nil {
 			return r.writer != nil
 		}
-		return m.state.IsLeaving || m.hasQuit() || m.state.Record.IsSignallingOnly || !getEffectiveRecord(&m.state).Publishing.Microphone ||
-			m.session != nil && m.session.hasInput
+		return m.state.IsLeaving || m.hasQuit() || m.state.Record.IsSignallingOnly || !m.state.GetEffectiveRecord().Publishing.Microphone ||
+			m.getSession() != nil && m.getSession().HasInput()
 	})
 	r.reportSpeakers()
 	if len(list.awaitedIDs) > 0 {

@@ -10,6 +10,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+	"github.com/curvato/steadycall/internal/sfu/session"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -215,13 +216,13 @@ func (s *standbyRoom) putMember(state wire.MemberState, clockOffset time.Duratio
 	}
 	s.members.Put(id, &state)
 	if s.isOffered(&state) {
-		s.sendCommand(newPutSession(s.key, &state))
+		s.sendCommand(session.NewPutCommand(s.key, &state))
 	}
 }
 
 func (s *standbyRoom) removeMember(id protocol.MemberID) {
 	if state := s.members.Get(id); s.isOffered(state) {
-		s.sendCommand(mediaplane.RemoveSession{Key: newSessionKey(s.key, state)})
+		s.sendCommand(mediaplane.RemoveSession{Key: session.NewKey(s.key, state)})
 	}
 	s.members.Delete(id)
 	s.checkedPaths.Delete(id)

@@ -48,7 +48,7 @@ func (q *startQueue) startDue() {
 		m := q.members[0]
 		q.members[0] = nil
 		// A detached member is queued again when it attaches.
-		if r := m.room; !r.isClosed && r.members.Get(m.state.Record.ID) == m && m.attachment != nil && m.session == nil {
+		if r := m.room; !r.isClosed && r.members.Get(m.state.Record.ID) == m && m.attachment != nil && m.getSession() == nil {
 			spacing := startSpacing / time.Duration(n.config.Workers.GetCount())
 			if n.workers.cpuDemand > 1 {
 				spacing *= overloadSpacingFactor

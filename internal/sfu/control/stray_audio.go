@@ -1,14 +1,9 @@
 package control
 
 import (
-	"time"
-
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 )
-
-// strayAudioTimeout covers two packets of a silent microphone.
-const strayAudioTimeout = time.Second
 
 // relayStrayAudio passes a standby's packet to the owner. For a silent one it would only queue.
 func (n *Node) relayStrayAudio(audio mediaplane.StrayAudio) {
@@ -21,8 +16,8 @@ func (n *Node) handleStrayAudio(audio mediaplane.StrayAudio) {
 	if link := n.getStandbyLink(audio.Key.Room.Name, audio.Key.Room.Epoch); link != nil {
 		audio.Key.Room = link.room.key
 		link.room.sendCommand(audio)
-		if m := link.room.members.Get(audio.Key.MemberID); m != nil && m.session != nil && m.state.Session.ID == audio.Key.SessionID {
-			m.session.strayAudioEndTime = n.loop.Now().Add(strayAudioTimeout)
+		if m := link.room.members.Get(audio.Key.MemberID); m != nil && m.getSession() != nil && m.state.Session.ID == audio.Key.SessionID {
+			m.getSession().HandleStrayAudio()
 		}
 	}
 }

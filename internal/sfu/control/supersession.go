@@ -122,7 +122,7 @@ func newSupersededError() *protocol.Error {
 }
 
 func (m *member) isSendingMedia() bool {
-	return m.session != nil && m.session.isPathAlive && m.session.hasInput && m.session.unreachableTime == 0
+	return m.getSession() != nil && m.getSession().IsPathAlive() && m.getSession().HasInput() && m.getSession().GetUnreachableTime() == 0
 }
 
 // updateDeparture sets departureTime when the member's media stops or starts. A client that exits has closed its connection

@@ -1,14 +1,13 @@
 package control
 
 import (
-	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/generation"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
-	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+	"github.com/curvato/steadycall/internal/sfu/session"
 )
 
 const (
@@ -19,40 +18,13 @@ const (
 	// unreliablePeriod is how long a node that was taken over alive gets new work last. It is now the
 	// emptiest node, and would attract rooms and standby duty. A longer period idles a node after one pause.
 	unreliablePeriod = 2 * time.Minute
-	// serialJump and generationsPerEpoch pass the serials and ICE generations that a superseded owner may still issue.
-	serialJump          = 1 << 20
-	generationsPerEpoch = 100
+	// serialJump passes the serials that a superseded owner may still issue.
+	serialJump = 1 << 20
 )
 
 // isCheckable reports whether the member has answered an offer that lists this node, and is expected to answer its checks.
 func (s *standbyRoom) isCheckable(state *wire.MemberState) bool {
 	return !hasClientQuit(state) && s.isOffered(state) && (state.Session.ICE.RemoteUsername != "" || s.checkedPaths.Get(state.Record.ID) != nil)
-}
-
-// inheritSession continues the member's session if both ends have its keys. A
-// client that has not answered an offer with this node in it gets one now, which
-// costs one round trip and saves the handshake. Any other client rejoins.
-func (m *member) inheritSession(previousEpoch profile.Epoch) {
-	state, epoch := &m.state.Session, m.room.key.Epoch
-	if state.Replica == nil || len(state.StandbyEpochs) == 0 && len(state.Replica.Media.Uplinks) == 0 {
-		if slices.Contains(state.StandbyEpochs, epoch) {
-			m.room.sendCommand(mediaplane.RemoveSession{Key: newSessionKey(m.room.key, &m.state)})
-		}
-		m.wasConnectingAtTakeover, *state = state.ID != 0 && state.Replica == nil, wire.SessionState{}
-		return
-	}
-	s := m.newSession()
-	s.isInherited, s.wasOfflineAtTakeover = true, state.Replica.Media.IsOffline
-	state.GenerationJump += generationsPerEpoch * uint32(epoch-previousEpoch)
-	s.moveTimer.SetAfter(moveTimeout)
-	if !slices.Contains(state.StandbyEpochs, epoch) {
-		state.ICE.RemoteUsername, state.PreviousICE = "", nil
-		s.startGeneration(m.room.standbys, false)
-	}
-	// A client that already has the old owner's offer of this generation repeats its answer.
-	if state.ICE.RemoteUsername == "" {
-		s.sendOffer()
-	}
 }
 
 // promote makes this node the owner. Media and signalling continue at once;
@@ -70,17 +42,20 @@ func (s *standbyRoom) promote(isPlanned bool) {
 		r.adoptStandby(*s.otherStandby)
 	}
 	r.takeoverTime, r.isFromDrain = now, isPlanned && s.isOwnerDraining
+	r.sessionConfig.Takeover = session.Takeover{Time: now, IsDrain: r.isFromDrain}
 	if !isPlanned {
 		if !n.hasRecentTakeover() {
 			n.inheritedCount = 0
 		}
-		r.previousOwner, r.failureTime, n.takeoverTime = s.owner.Address, s.watch.peer.AnsweredTime, now
+		r.previousOwner, n.takeoverTime = s.owner.Address, now
+		r.sessionConfig.Takeover.FailureTime = s.watch.peer.AnsweredTime
 		n.inheritedCount += s.members.GetCount()
 	}
 	for _, state := range s.members.ListValues() {
-		m := &member{room: r, state: *state, presenceTime: n.monitor.GetRunningTime().Add(-state.AbsenceDuration)}
+		m := r.newMember()
+		m.state, m.presenceTime = *state, m.presenceTime.Add(-state.AbsenceDuration)
 		r.members.Put(state.Record.ID, m)
-		m.inheritSession(s.owner.Epoch)
+		m.negotiator.Inherit(s.owner.Epoch)
 	}
 	r.inheritDataStatus(s)
 	r.sendCommand(mediaplane.PromoteRoom{Room: s.key})
@@ -94,7 +69,7 @@ func (s *standbyRoom) promote(isPlanned bool) {
 		r.sendLocation(s.otherStandby.Address)
 	}
 	r.claimHeader()
-	n.loop.RunAfter(settleDelay, func() {
+	n.loop.RunAfter(session.SettleDelay, func() {
 		if !r.isClosed {
 			r.addStandbysToSessions()
 		}

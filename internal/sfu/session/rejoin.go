@@ -1,0 +1,66 @@
+package session
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/curvato/steadycall/protocol"
+)
+
+const (
+	// A rejoin request within repeatPeriod of the previous one needs no further ICE restart.
+	repeatPeriod = 3500 * time.Millisecond
+	// rejoinHoldTimeout replaces holdTimeout in a rejoin, when the old ICE generation may carry no media.
+	rejoinHoldTimeout = 500 * time.Millisecond
+	// restartTimeout is how long a client may repeat its request without sending media. It is under the 2.8 s between requests for video.
+	restartTimeout = 2500 * time.Millisecond
+)
+
+// HandleRejoin answers a client's request with the offer of an ICE restart if possible, or asks for a new session.
+func (n *Negotiator) HandleRejoin(request *protocol.Rejoin) Action {
+	s, now := n.current, n.config.Loop.Now()
+	if s == nil || request.SessionID < s.state.ID {
+		return ActionNone
+	}
+	keepsSession := (request.KeepsSession || s.hasOnlyUplink()) && request.SessionID == s.state.ID && s.state.HasBeacon
+	// A session without a replica is in its handshake.
+	isRepeat := keepsSession && (s.state.Replica == nil || now < s.repeatEndTime)
+	if !isRepeat {
+		s.firstRequestTime = now
+		n.config.Logger.Info("client asked to rejoin", "member", n.state.Record.ID,
+			"reason", fmt.Sprintf("%.64s", request.Reason), "keepsSession", keepsSession)
+	}
+	if !keepsSession {
+		n.RecordClientSession(request.SessionID)
+		return ActionStart
+	}
+	// Each request raises the client's watermarks, so a client that receives beacons never asks for a new session.
+	if s.isOffline && s.isPathAlive && !s.hasOnlyUplink() && now.Sub(max(s.firstRequestTime, s.unreachableTime)) >= restartTimeout {
+		return ActionReplace
+	}
+	if s.state.Replica != nil {
+		s.rejoinCount++
+		s.holdTimeout, s.repeatEndTime = rejoinHoldTimeout, now.Add(repeatPeriod)
+		n.UpdateWorker()
+	}
+	switch isAnswered := s.state.ICE.RemoteUsername != ""; {
+	case isAnswered && !isRepeat, s.state.GenerationJump > 0:
+		// An inherited offer is never repeated: the client may have had a later one from the previous owner.
+		s.restartICE(rejoinHoldTimeout)
+	case isAnswered:
+		// The client has the SDP, and only repeats its answer.
+		offer := &protocol.Offer{SessionID: s.state.ID, Generation: s.state.ICE.Generation, Epoch: uint32(s.config.Room.Epoch)}
+		s.member.SendMessage(protocol.ServerMessage{Offer: offer})
+	case s.pendingOffer != nil:
+		s.member.SendMessage(protocol.ServerMessage{Offer: s.pendingOffer})
+	}
+	return ActionCheckCause
+}
+
+// hasOnlyUplink reports whether the client's media arrives, while it acknowledges no packet and has answered no node's check
+// of its ICE restart. A new session could not connect either, and would end that media.
+func (s *Session) hasOnlyUplink() bool {
+	isSending := s.hasInput && !s.isOffline || s.config.Loop.Now() < s.strayAudioEndTime
+	isChecked := s.checkedGeneration == s.state.ICE.Generation || s.isCheckedByStandby()
+	return isSending && s.unreachableTime != 0 && s.state.ICE.RemoteUsername != "" && !isChecked
+}

@@ -1,0 +1,206 @@
+package session
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+	"github.com/curvato/steadycall/internal/transport/sdp"
+	"github.com/curvato/steadycall/protocol"
+)
+
+const (
+	// moveTimeout is how long a client has to acknowledge a takeover. It is a
+	// backstop: the client's watchdog is faster, and can tell a slow link from a dead one.
+	// A shorter one replaces the sessions of clients whose own link is out for a few seconds.
+	moveTimeout = 10 * time.Second
+	// stalledHandshakeTime covers the retransmissions of a DTLS flight in its first second.
+	stalledHandshakeTime = 2 * time.Second
+	// strayAudioTimeout covers two packets of a silent microphone.
+	strayAudioTimeout = time.Second
+)
+
+// Session signals one media session.
+type Session struct {
+	negotiator *Negotiator
+	config     *Config
+	member     Member
+	// state is the replicated part.
+	state *wire.SessionState
+	// startTime is when this node started or inherited the session.
+	startTime eventloop.Time
+	// clientAddress is that of the latest change of the path's state.
+	clientAddress netip.Addr
+	// pendingOffer is the offer that has been sent and not answered.
+	pendingOffer *protocol.Offer
+	restartTime  eventloop.Time
+	// unreachableTime is since when the worker has reported the client as unreachable, or 0.
+	unreachableTime eventloop.Time
+	// isQueued means that a call of RestartIfNeeded is outstanding.
+	isQueued bool
+	// isNominated means that the client has ever acknowledged this node's nomination.
+	isNominated, isPathAlive bool
+	// hasInput means that its media has reached this node, which may be well after that.
+	hasInput bool
+	// isOffline means that it has stopped sending.
+	isOffline bool
+	// strayAudioEndTime is strayAudioTimeout after the latest packet that a standby has relayed.
+	strayAudioEndTime eventloop.Time
+	// checkedGeneration is the newest ICE generation in which the client has answered a check of this node.
+	checkedGeneration uint32
+	// isInherited means that the session was taken over and has not had an ICE restart since.
+	isInherited bool
+	// wasOfflineAtTakeover means that the previous owner had reported the client as offline.
+	wasOfflineAtTakeover bool
+	// holdTimeout bounds the wait for the standbys' checks before the newest ICE generation is nominated.
+	holdTimeout time.Duration
+	rejoinCount int
+	// firstRequestTime is that of the latest rejoin request that was not a repeat.
+	firstRequestTime eventloop.Time
+	// repeatEndTime is repeatPeriod after the latest rejoin request on the present signalling connection.
+	repeatEndTime        eventloop.Time
+	holdTimer, moveTimer *eventloop.Timer
+	// withheldReplica is the worker's latest replica if the standbys must not get it yet, or nil.
+	withheldReplica *mediaplane.Replica
+	// slots and encodings are repeated to a client that attaches again.
+	slots     *protocol.Slots
+	encodings *protocol.Encodings
+}
+
+func (s *Session) repeatState() {
+	s.repeatEndTime = 0
+	// A client that attaches this late and has not moved is out of reach of the nomination.
+	if s.isInherited && !s.isNominated && s.state.HasBeacon && s.state.GenerationJump > 0 &&
+		s.config.Loop.Now().Sub(s.config.Takeover.Time) >= SettleDelay {
+		s.restartICE(0)
+	}
+	if s.isInherited {
+		takeover := &protocol.Takeover{Epoch: uint32(s.config.Room.Epoch), IsDrain: s.config.Takeover.IsDrain}
+		if s.config.Takeover.FailureTime != 0 {
+			takeover.FailureAgeMillis = s.config.Loop.Now().Sub(s.config.Takeover.FailureTime).Milliseconds()
+		}
+		s.member.SendMessage(protocol.ServerMessage{Takeover: takeover})
+	}
+	if s.pendingOffer != nil {
+		s.member.SendMessage(protocol.ServerMessage{Offer: s.pendingOffer})
+	}
+	if s.slots != nil {
+		s.member.SendMessage(protocol.ServerMessage{Slots: s.slots})
+	}
+	if s.encodings != nil {
+		s.member.SendMessage(protocol.ServerMessage{Encodings: s.encodings})
+	}
+	s.AddStandbys()
+}
+
+// HandleAnswer applies the answer to the pending offer, and ignores any other.
+func (s *Session) HandleAnswer(answer *protocol.Answer) {
+	state := s.state
+	if s.pendingOffer == nil || answer.SessionID != state.ID || answer.Generation != state.ICE.Generation {
+		return
+	}
+	var parsed sdp.Answer
+	var err error
+	if s.pendingOffer.IsFragment {
+		parsed.Transport, err = sdp.ParseCredentials(answer.SDP)
+	} else {
+		parsed, err = sdp.ParseAnswer(answer.SDP)
+	}
+	if err != nil {
+		refusal := &protocol.Error{Code: protocol.ErrorBadRequest, Message: "answer.sdp is invalid: " + err.Error()}
+		s.member.SendMessage(protocol.ServerMessage{Error: refusal})
+		return
+	}
+	s.pendingOffer, s.isInherited = nil, false
+	state.ICE.RemoteUsername, state.ICE.RemotePassword = parsed.Username, parsed.Password
+	if state.RemoteFingerprint == "" {
+		state.RemoteFingerprint, state.Capabilities = parsed.Fingerprint, parsed.Capabilities
+	}
+	s.negotiator.superseded = nil
+	s.negotiator.UpdateWorker()
+	if state.Replica != nil || len(state.StandbyEpochs) > 0 {
+		s.member.MarkChanged(true)
+	}
+	if state.ICE.IsNominationHeld {
+		if !s.isNominated {
+			s.holdTimeout = 0 // No earlier generation carries media.
+		}
+		s.holdTimer.SetAfter(s.holdTimeout)
+		s.ReleaseNominationIfChecked()
+		s.AddStandbys()
+	}
+}
+
+// AwaitMove starts the time in which the client must acknowledge this node's nomination.
+func (s *Session) AwaitMove() { s.moveTimer.SetAfter(moveTimeout) }
+
+// HandlePathChange takes the worker's report. After mediaplane.PathFailed the caller must replace the session.
+func (s *Session) HandlePathChange(event mediaplane.PathChanged) {
+	s.isPathAlive = event.State == mediaplane.PathChecked || event.State == mediaplane.PathNominated
+	s.clientAddress, s.checkedGeneration = event.ClientAddress, event.Generation
+	switch event.State {
+	case mediaplane.PathFailed:
+		return
+	case mediaplane.PathLost:
+		// The client may have answered a superseded owner's offer, which does not list this node.
+		if s.isInherited && !s.moveTimer.IsSet() {
+			s.AwaitMove()
+		}
+	case mediaplane.PathNominated:
+		s.isNominated = true
+		s.moveTimer.Stop()
+		isObsolete := func(previous mediaplane.ICEGeneration) bool { return previous.Generation < event.Generation }
+		if kept := slices.DeleteFunc(slices.Clone(s.state.PreviousICE), isObsolete); len(kept) < len(s.state.PreviousICE) {
+			s.state.PreviousICE = kept
+			s.member.MarkChanged(false)
+			s.negotiator.UpdateWorker()
+		}
+	}
+	s.AddStandbys()
+}
+
+// HandleReplica takes the worker's latest replica, and withholds it from the standbys until PublishReplica.
+func (s *Session) HandleReplica(replica *mediaplane.Replica) {
+	now := s.config.Loop.Now()
+	s.hasInput, s.isOffline, s.withheldReplica = replica.Media.HasInput, replica.Media.IsOffline, replica
+	s.negotiator.connectTime = cmp.Or(s.negotiator.connectTime, now)
+	if s.unreachableTime = cmp.Or(s.unreachableTime, now); !replica.Media.IsUnreachable {
+		s.unreachableTime = 0
+	}
+}
+
+// PublishReplica replicates the withheld replica, which must exist.
+func (s *Session) PublishReplica() {
+	previous, replica := s.state.Replica, s.withheldReplica
+	s.state.Replica, s.withheldReplica = replica, nil
+	if previous == nil {
+		s.member.MarkChanged(true)
+		s.AddStandbys()
+		return
+	}
+	hasSameSlot := func(a, b protocol.TileState) bool { return a.Track == b.Track && a.Slot == b.Slot }
+	s.member.MarkChanged(!slices.Equal(previous.Media.Uplinks, replica.Media.Uplinks) ||
+		previous.Media.IsUnreachable != replica.Media.IsUnreachable || previous.Media.SizeLosses != replica.Media.SizeLosses ||
+		!slices.EqualFunc(previous.Media.Tiles, replica.Media.Tiles, hasSameSlot))
+}
+
+// HandleStrayAudio notes that a standby has relayed a packet of the client.
+func (s *Session) HandleStrayAudio() {
+	s.strayAudioEndTime = s.config.Loop.Now().Add(strayAudioTimeout)
+}
+
+// SendSlots sends slots now, and again whenever the client attaches.
+func (s *Session) SendSlots(slots protocol.Slots) {
+	s.slots = &slots
+	s.member.SendMessage(protocol.ServerMessage{Slots: s.slots})
+}
+
+// SendEncodings sends encodings now, and again whenever the client attaches.
+func (s *Session) SendEncodings(encodings protocol.Encodings) {
+	s.encodings = &encodings
+	s.member.SendMessage(protocol.ServerMessage{Encodings: s.encodings})
+}
