@@ -16,10 +16,11 @@ Revocations needed three copies in memory for 30 days, with scans, handovers and
 | Where are tokens refused? | At the gateway; or at the owner | The owner. A join can pass its gateway before the loss is known, and a repeated join that has committed must still succeed. |
 | Is `/readyz` 503 during the wait? | | No. A load balancer would cut the resumes, and the API that ends the wait. |
 
-**Kept.** `held_rooms` was listed for deletion, but takeovers use it (`bugs/resume-starts-no-takeover.md`). A first installation leaves members of an
-unknown generation waiting for 30 s. Without that, a host that restarts with the store would answer `roster-lost` before the survivors reconnect.
+**Kept.** `held_rooms` was listed for deletion, but takeovers use it (`bugs/resume-starts-no-takeover.md`). Once a member of an unknown generation resumes, a first
+installation creates no room in its first 30 s. Without that, a host that restarts with the store would answer `roster-lost` before the survivors reconnect.
+A node that alone cannot reach the store reports through a peer. The first version waited for the repair, so one firewall rule blocked every join.
 
-**Cost.** One lost node that is not retired blocks all joins after a loss, and so does one that cannot reach the store. An ended room's log does not follow a drain.
+**Cost.** One lost node that is not retired blocks all joins after a loss. An ended room's log does not follow a drain.
 
 **Found on the way.** `TestFailureInDistantZonesMovesEachRoomOnceAndInTime` failed on 5 of 8 cluster seeds before this work, and passed on its own.
 A standby asked two of three gateways at random, and could miss the one in its zone. It now asks up to four: 0 of 8.

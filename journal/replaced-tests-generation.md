@@ -9,7 +9,6 @@ Behaviours changed on purpose: (1) no timeout ends the wait after a loss, and al
 | `TestRosterSurvivesNewcomerWhenNoReachableProcessKnowsOfTheRoom` | Fixed | The same with `store.expects_data`, unmarked. `TestRoomThatWasCreatedTwiceEndsWithOneRoster` is unchanged, without it. |
 | `TestWaitForSilentNodesEnds`, `TestRestorationEndsWithoutFailedNode`, `TestRestorationWaitIgnoresOtherClocks` | 1 | `TestOnlyRetirementEndsTheWaitForSilentNodes`, `TestGenerationOpensWithoutARetiredNode`, `TestGenerationIgnoresTheClocksOfNodes`. A gateway's skew is no longer covered: it dates the token limit, as it does revocations. |
 | `TestMembersLearnThatNoCopyIsLeft`, `TestScanAdoptsAStaleCopyWhoseLastHoldersHaveExited`, `TestLeaveWithoutStandbysIsCopiedWhenPeersReturn`, `TestRoomThatIsEmptyAtItsTakeoverGetsStandbys`, `TestRemovalHoldsAgainstEveryEarlierToken`, `TestCancellationInAnEmptyRoomSurvivesLossOfItsOwnerAndTheStore`, `TestBackupNamesTheNodesThatItAwaits` | 1 | The same, with the dead nodes retired. The first two have shorter deadlines. |
-| `TestNodeWithoutStorePassesOnTheOnlyCopy` | 1 | `TestJoinsWaitForANodeWithoutStoreThatHasTheOnlyCopy`: the same log, after the repair |
 | `TestAwaitedRoomOutlastsDeletionInItsBucket`, `TestAwaitedRoomOutlastsDeletionOfEarlierMeeting` | 1: nothing is deleted during the wait | `TestOnlyRetirementEndsTheWaitForSilentNodes` (12 minutes), `TestLostRoomDoesNotCountAsDeletedAfterADeletionInItsBucket` |
 | The tests of `scan_restart_test.go`, `TestRevocationSurvivesADrainThatReachesNoPeer` | 2 | The same faults. Each revoked token is tried and must be refused, where keys were counted. `…WhileTheScanningNodeRuns` is unmarked. |
 | `TestRemovalInLongEndedRoom…`, `TestRemovalSurvivesLossOfStoreAfterAllNodesRestartTogether`, both `TestRemovalThatWasLoadedFromTheStore…` | 2 | The same; the refusal is `token-expired` with its cause |

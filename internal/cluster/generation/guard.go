@@ -78,8 +78,8 @@ func NewGuard(config Config) *Guard {
 // GetOpenRecord returns the latest generation that the process has seen open, or the zero value.
 func (g *Guard) GetOpenRecord() Record { return g.openRecord }
 
-// GetOpenAge returns how long the process has known GetOpenRecord.
-func (g *Guard) GetOpenAge() time.Duration { return g.config.Loop.Now().Sub(g.openTime) }
+// IsOpen reports whether the open generation accounts for everything that the process knows.
+func (g *Guard) IsOpen() bool { return g.tracker.IsOpen() }
 
 // IsRecovering reports whether transactions fail with ErrPending because of a loss.
 func (g *Guard) IsRecovering() bool { return g.tracker.IsRecovering() }

@@ -40,6 +40,8 @@ type Record struct {
 	RegistryID  string `json:"registryId,omitempty"`
 	// StartRevision is that of the generation's first record. A header of an earlier revision is unreported.
 	StartRevision int64 `json:"startRevision,omitzero"`
+	// SurvivorWaitMillis is until when a first installation creates no room, because members of an unknown generation have resumed.
+	SurvivorWaitMillis int64 `json:"survivorWait,omitzero"`
 	// MinIssueMillis is the earliest issue time of an access token that joins. It replaces the lost revocations.
 	MinIssueMillis int64 `json:"minIssue,omitzero"`
 

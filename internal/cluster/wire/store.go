@@ -1,6 +1,9 @@
 package wire
 
-import "github.com/curvato/steadycall/internal/cluster/roster"
+import (
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/store"
+)
 
 // StoreStatus is what a process knows of the store's progress and losses.
 type StoreStatus struct {
@@ -19,4 +22,17 @@ type GenerationWitness struct {
 	Revision int64
 	// IsLost means that the store has lost data of the generation.
 	IsLost bool
+}
+
+// StoreRequest asks a node to run Transaction for a peer that cannot reach the store.
+type StoreRequest struct {
+	ID          uint64
+	Transaction store.Transaction
+}
+
+// StoreReply answers the StoreRequest with ID. Without HasResult, the outcome is unknown.
+type StoreReply struct {
+	ID        uint64
+	HasResult bool
+	Result    store.Result
 }

@@ -17,7 +17,9 @@ type Envelope struct {
 	Alert          *Alert
 
 	// StoreStatus is for a process whose heartbeat reply shows that it knows less.
-	StoreStatus *StoreStatus
+	StoreStatus  *StoreStatus
+	StoreRequest *StoreRequest
+	StoreReply   *StoreReply
 
 	Locate   *Locate
 	Location *Location

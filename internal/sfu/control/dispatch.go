@@ -35,6 +35,10 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 		n.sendToGateways(envelope)
 	case envelope.StoreStatus != nil:
 		n.store.MergeStatus(*envelope.StoreStatus)
+	case envelope.StoreRequest != nil:
+		n.store.relay.handleRequest(address, envelope.StoreRequest)
+	case envelope.StoreReply != nil:
+		n.store.relay.handleReply(envelope.StoreReply)
 	case envelope.Locate != nil:
 		n.store.MergeStatus(envelope.Locate.Store)
 		n.handleLocate(address, envelope.Locate)

@@ -204,7 +204,7 @@ func (d *drain) isOverdue() bool {
 // Only a reply shows whether the store has lost them. The peers of an isolated node would have reported a loss.
 func (d *drain) checkCopiesStored() bool {
 	n := d.node
-	if n.store.NeedsReport() && !n.storePath.isIsolated {
+	if n.store.NeedsReport() {
 		d.hasReadStore = false
 		return false
 	}

@@ -13,17 +13,13 @@ import (
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
-const (
-	// archiveSweepInterval spaces the scans for expired copies.
-	archiveSweepInterval = 20 * time.Second
-	// survivorWait is how long a first installation leaves the members of an unknown generation waiting. An empty
-	// store looks like one until a node with their rooms finds it. Config.ExpectsData needs no such time.
-	survivorWait = 30 * time.Second
-)
+// archiveSweepInterval spaces the scans for expired copies.
+const archiveSweepInterval = 20 * time.Second
 
 // observedStore remembers the latest failure of the store.
 type observedStore struct {
 	*generation.Guard
+	relay   *storeRelay
 	monitor *liveness.Monitor
 	// failureTime and delayTime, that of the latest failure or late reply, are on the monitor's running clock.
 	failureTime, delayTime eventloop.Time
@@ -61,8 +57,9 @@ func (s *observedStore) Execute(transaction store.Transaction, done func(store.R
 // openStore sets up the node's access to the store, and the archive that it reports after a loss.
 func (n *Node) openStore() {
 	n.storePath = &storePath{Store: n.config.Store, node: n}
-	n.store = &observedStore{monitor: n.monitor, Guard: generation.NewGuard(generation.Config{
-		Loop: n.loop, Store: n.storePath, Seed: n.self.Incarnation, Logger: n.logger,
+	relay := newStoreRelay(n.storePath)
+	n.store = &observedStore{relay: relay, monitor: n.monitor, Guard: generation.NewGuard(generation.Config{
+		Loop: n.loop, Store: relay, Seed: n.self.Incarnation, Logger: n.logger,
 		ExpectsData: n.config.ExpectsData, ListRecords: n.listNodeRecords, Reporter: generationReporter{n},
 	})}
 	n.archive = generation.NewArchive(n.loop, n.logger)
@@ -133,20 +130,5 @@ func (n generationReporter) HandleOpen(hasMissed bool) {
 				m.markChanged(true)
 			}
 		}
-	}
-}
-
-// checkEvidence reports whether the store may lack the room of the resuming members. It starts a generation if they prove that.
-func (l *lookup) checkEvidence() (mustWait bool) {
-	guard, tokenGeneration := l.node.store, l.request.TokenGeneration
-	switch current := guard.GetOpenRecord(); {
-	case !l.header.LacksMember(l.request.Evidence.MemberID):
-		return false
-	case tokenGeneration == current.ID && current.ID != generation.FirstID:
-		// A token of FirstID could be from another cluster with the same keys.
-		guard.ReportLoss()
-		return true
-	default:
-		return current.IsInitial && cmp.Or(tokenGeneration, generation.FirstID) != current.ID && guard.GetOpenAge() < survivorWait
 	}
 }

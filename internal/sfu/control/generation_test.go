@@ -327,6 +327,7 @@ func TestOpenGenerationSparesANodeThatAnswers(t *testing.T) {
 	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 4})
 	c.Nodes[0].IsStoreBlocked = true
+	c.Nodes[0].SetBlockedPeers(c.Nodes[1:]...)
 	c.Nodes[1].Kill()
 	loseStore(c, memstore.New())
 	var refusal *protocol.Error
@@ -487,4 +488,28 @@ func TestEndPrevailsOverAStandbyThatWasCutOffLongBeforeTheLoss(t *testing.T) {
 	standby.SetPaused(false)
 	c.WaitUntil(2*time.Second, "the generation is open", func() bool { record := c.ReadGeneration(); return record.ID != "" && !record.IsWaiting })
 	checkMemberCount(t, c, 0)
+}
+
+func TestFirstInstallationWaitsOnceAMemberOfAnUnknownGenerationResumes(t *testing.T) {
+	t.Parallel()
+	h := startHeldRoom(t)
+	h.setHoldersReachable(false, false)
+	for _, member := range h.clients {
+		member.OnlyGateway = h.Gateways[0]
+	}
+	for _, other := range h.others {
+		other.Kill()
+	}
+	loseStore(h.cluster, memstore.New())
+	for _, other := range h.others {
+		other.Restart()
+	}
+	h.AddNode().SetBlockedPeers(h.holders...)
+	h.Loop.RunFor(2 * time.Second)
+	newcomer := h.NewClient(room)
+	newcomer.OnlyGateway = h.Gateways[1]
+	newcomer.Start()
+	h.Loop.RunFor(10 * time.Second)
+	h.setHoldersReachable(true, false)
+	h.WaitUntil(5*time.Second, "the newcomer is member 4", func() bool { return newcomer.MemberID == 4 })
 }

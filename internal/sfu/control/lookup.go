@@ -67,7 +67,7 @@ func (l *lookup) readHeader() {
 		case err != nil:
 			l.node.logger.Debug("room lookup failed", "room", l.request.Room, "error", err)
 			l.finish(wire.Location{})
-		case l.checkEvidence():
+		case l.node.store.CheckEvidence(header, l.request.Evidence.MemberID, l.request.TokenGeneration):
 			l.finish(wire.Location{})
 		case owner.Address != "" && owner.Epoch > l.request.LostEpoch:
 			l.finish(wire.Location{Owner: owner})

@@ -64,7 +64,7 @@ func (p *storePath) checkIsolation() {
 	n, now := p.node, p.node.monitor.GetRunningTime()
 	if !p.isProbing && p.failureStartTime != 0 {
 		p.isProbing = true
-		p.readProbeKey(func(error) { p.isProbing = false })
+		p.Execute(newProbeRead(), func(store.Result, error) { p.isProbing = false })
 	}
 	switch {
 	case p.failureStartTime == 0 || !slices.ContainsFunc(n.monitor.ListPeers(), p.hasReachedStore):
@@ -79,8 +79,11 @@ func (p *storePath) checkIsolation() {
 
 // readProbeKey samples the store, while the generation waits too. The reply reveals a loss before done is called.
 func (p *storePath) readProbeKey(done func(error)) {
-	read := store.Transaction{Then: []store.Operation{{Kind: store.Get, Key: schema.ProbeKey}}}
-	p.node.store.GetUnguarded().Execute(read, func(_ store.Result, err error) { done(err) })
+	p.node.store.GetUnguarded().Execute(newProbeRead(), func(_ store.Result, err error) { done(err) })
+}
+
+func newProbeRead() store.Transaction {
+	return store.Transaction{Then: []store.Operation{{Kind: store.Get, Key: schema.ProbeKey}}}
 }
 
 // hasReachedStore reports whether peer could own a room, and has had a reply from the store since this node's failures began.

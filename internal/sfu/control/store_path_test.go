@@ -66,7 +66,7 @@ func TestStoreOutageMovesNoRoom(t *testing.T) {
 	}
 }
 
-func TestJoinsWaitForANodeWithoutStoreThatHasTheOnlyCopy(t *testing.T) {
+func TestNodeWithoutStorePassesOnTheOnlyCopy(t *testing.T) {
 	c := controltest.New(t, controltest.Options{})
 	c.StartRoom(room, 1)[0].Leave()
 	c.Loop.RunFor(10 * time.Second)
@@ -76,11 +76,7 @@ func TestJoinsWaitForANodeWithoutStoreThatHasTheOnlyCopy(t *testing.T) {
 	c.Nodes[2].Restart()
 	loseStore(c, memstore.New())
 	newcomer := c.NewClient(room).Start()
-	if c.Loop.RunFor(40 * time.Second); newcomer.MemberID != 0 {
-		t.Fatal("the join has committed before the node's report")
-	}
-	c.Nodes[0].IsStoreBlocked = false
-	c.WaitUntil(2*time.Second, "the join commits", func() bool { return newcomer.MemberID != 0 })
+	c.WaitUntil(32*time.Second, "the join commits", func() bool { return newcomer.MemberID != 0 })
 	if actual := c.ReadRoster(room).Changes; len(actual) != 3 || !slices.Equal(actual[:2], expected) {
 		t.Fatalf("log is %+v, expected %+v and one join", actual, expected)
 	}
