@@ -6,9 +6,10 @@ import { SOURCES } from './protocol.js';
 import { PublishingAnnouncer } from './publishing.js';
 import { RosterSequencer } from './roster.js';
 import { Signalling } from './signalling.js';
+import { SUPPORTS_FALLBACK } from './video-frames.js';
 
 /** Every Join and Resume declares these. */
-const CAPABILITIES = { acceptsFragments: true, acceptsBeacon: true };
+const CAPABILITIES = { acceptsFragments: true, acceptsBeacon: true, acceptsFallback: SUPPORTS_FALLBACK };
 
 /**
  * @typedef {object} MembershipHandler
