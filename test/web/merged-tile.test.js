@@ -138,7 +138,7 @@ async function startRouter(context) {
 }
 
 /**
- * Starts a tile that has shown the frames 0 and 30 of its sharp slot, and has repeated the second from its merger.
+ * Starts a tile that has shown the frames 0 and 30 of its sharp slot, and has changed to its merger at the second.
  * @param {import('node:test').TestContext} context
  */
 async function startMergedTile(context) {
@@ -149,7 +149,7 @@ async function startMergedTile(context) {
   await router.outputFrame(FALLBACK, 0);
   await router.advanceTime(30);
   await router.outputFrame(SHARP, 30);
-  assert.deepEqual([router.shownLabels.splice(0), router.getDirectSlot()], [['sharp 0', 'sharp 30', 'sharp 30'], -1]);
+  assert.deepEqual([router.shownLabels.splice(0), router.getDirectSlot()], [['sharp 0', 'sharp 30'], -1]);
   return router;
 }
 

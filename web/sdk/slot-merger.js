@@ -39,15 +39,14 @@ function isBefore(position, other) {
 
 /** Merges one member's frames from several slots into one track, in the order of their capture. */
 export class SlotMerger {
-  /**
-   * The source of the track's latest frame. It is undefined before the first.
-   * @type {VideoSlot | undefined}
-   */
-  shownSlot;
-  /** @type {FramePosition | undefined} */
-  #shownPosition;
+  /** Whether the tile is to play the track. It turns true when the first frame is due. */
+  hasStarted = false;
+  /** @type {SlotFrame | undefined} The track's latest frame. */
+  #shownFrame;
+  /** @type {SlotFrame | undefined} The frame that is due, while the tile leaves its slot. */
+  #heldFrame;
   #getDirectPosition;
-  #handleFirstFrame;
+  #handleStart;
   #writer = createFrameWriter();
   /** @type {Map<VideoSlot, () => void>} */
   #stopFunctions = new Map();
@@ -62,17 +61,16 @@ export class SlotMerger {
 
   /**
    * @param {() => FramePosition | undefined} getDirectPosition Returns the latest frame that the tile has played
-   *   without the merger. The track starts at or after it.
-   * @param {() => void} handleFirstFrame Must connect the track to the tile.
+   *   without the merger. The track starts after it.
+   * @param {() => Promise<void>} handleStart Connects the track, and resolves once the direct position is final.
    */
-  constructor(getDirectPosition, handleFirstFrame) {
+  constructor(getDirectPosition, handleStart) {
     this.#getDirectPosition = getDirectPosition;
-    this.#handleFirstFrame = handleFirstFrame;
+    this.#handleStart = handleStart;
     const position = getDirectPosition();
     if (position) this.#addFrame({ position, stream: 'sharp' });
   }
 
-  /** It exists from the first frame on. */
   get track() {
     return this.#writer.track;
   }
@@ -99,9 +97,9 @@ export class SlotMerger {
    * @param {VideoSlot} slot
    */
   isReachedBy(slot) {
-    if (slot === this.shownSlot || !this.#shownPosition) return true;
+    if (!this.#shownFrame || slot === this.#shownFrame.slot) return true;
     const position = slot.getLatestPosition();
-    return position !== undefined && !isBefore(position, this.#shownPosition);
+    return position !== undefined && !isBefore(position, this.#shownFrame.position);
   }
 
   /** Leaves the track at its latest frame, until `setInputs`. */
@@ -109,11 +107,12 @@ export class SlotMerger {
     this.setInputs(new Map());
     clearTimeout(this.#timer);
     this.#selector.close();
+    if (this.#heldFrame) closeFrame(this.#heldFrame);
   }
 
   close() {
     this.pause();
-    this.#writer.track?.stop();
+    this.track.stop();
   }
 
   /** @returns {FrameSelector<SlotFrame>} */
@@ -153,14 +152,27 @@ export class SlotMerger {
 
   /** @param {SlotFrame} frame */
   #showFrame(frame) {
-    const { slot, picture, position } = frame;
-    const isFirstFrame = !this.shownSlot;
-    // The tile plays its slot directly until the first frame, and may have passed this one.
-    const directPosition = picture && isFirstFrame && this.#getDirectPosition();
-    if (picture && !(directPosition && isBefore(position, directPosition))) {
-      this.shownSlot = slot;
-      this.#shownPosition = position;
-      this.#writer.writeFrame(picture, isFirstFrame ? this.#handleFirstFrame : undefined);
+    if (!frame.picture) return;
+    if (this.hasStarted && !this.#heldFrame) return this.#writeFrame(frame);
+    if (this.#heldFrame) closeFrame(this.#heldFrame);
+    this.#heldFrame = frame;
+    if (!this.hasStarted) void this.#startTrack();
+  }
+
+  async #startTrack() {
+    this.hasStarted = true;
+    await this.#handleStart();
+    const frame = this.#heldFrame;
+    this.#heldFrame = undefined;
+    if (frame) this.#writeFrame(frame);
+  }
+
+  /** @param {SlotFrame} frame */
+  #writeFrame(frame) {
+    const directPosition = this.#shownFrame ? undefined : this.#getDirectPosition();
+    if (frame.picture && (!directPosition || isBefore(directPosition, frame.position))) {
+      this.#shownFrame = frame;
+      this.#writer.writeFrame(frame.picture);
     }
     closeFrame(frame);
   }

@@ -21,7 +21,7 @@ export class TileRoute {
   #drain;
   /** @type {VideoSlot | undefined} The slot that the track plays without a merger. */
   #directSlot;
-  /** @type {FramePosition | undefined} The last frame of the previous #directSlot. */
+  /** @type {FramePosition | undefined} The last frame that the track has played directly. */
   #directEndPosition;
   /** @type {SlotMerger | undefined} */
   #merger;
@@ -57,7 +57,7 @@ export class TileRoute {
   assignSlots(sharpSlot, fallbackSlot) {
     const previous = this.#sharpSlot;
     if (sharpSlot !== previous) {
-      const canDrain = previous && sharpSlot && this.#merger?.shownSlot;
+      const canDrain = previous && sharpSlot && this.#merger?.hasStarted;
       this.#drain = canDrain ? { slot: previous, startTime: performance.now() } : undefined;
     }
     this.#sharpSlot = sharpSlot;
@@ -77,7 +77,7 @@ export class TileRoute {
     if (this.#fallbackSlot && inputs.has(this.#fallbackSlot) && canMergeFrames())
       this.#merger ??= new SlotMerger(
         () => this.#getDirectPosition(),
-        () => this.#connectTrack(undefined),
+        () => this.#startMerge(),
       );
     if (this.#pollMergeEnd(sharpSlot)) this.#merger = undefined;
     else if (!this.#mergeEnd) this.#merger?.setInputs(inputs);
@@ -96,6 +96,15 @@ export class TileRoute {
     this.#merger?.close();
   }
 
+  /** Firefox shows further frames of the direct slot until its media graph has disconnected that. */
+  async #startMerge() {
+    const slot = this.#directSlot;
+    this.#connectTrack(undefined);
+    if (!slot?.getLatestPosition()) return;
+    await slot.waitForDisconnection();
+    if (slot.pollPlayable(this.#track)) this.#directEndPosition = slot.getLatestPosition() ?? this.#directEndPosition;
+  }
+
   /**
    * Reports whether the merger can be closed. While its picture is from the fallback stream, the sharp slot's is older.
    * @param {VideoSlot | undefined} sharpSlot The assigned one, if it is playable.
@@ -105,7 +114,7 @@ export class TileRoute {
     const isNeeded = this.#fallbackSlot !== undefined && canMergeFrames();
     if (isNeeded || this.#mergeEnd?.slot !== sharpSlot) this.#mergeEnd = undefined;
     if (!merger || isNeeded) return false;
-    if (!merger.shownSlot || !this.#sharpSlot || this.#mergeEnd?.isComplete) {
+    if (!merger.hasStarted || !this.#sharpSlot || this.#mergeEnd?.isComplete) {
       this.#mergeEnd = undefined;
       return true;
     }
@@ -123,7 +132,7 @@ export class TileRoute {
 
   /** @param {VideoSlot | undefined} sharpSlot What the track plays unless the merger has a picture. */
   #connectTrack(sharpSlot) {
-    const mergedTrack = this.#merger?.shownSlot && this.#merger.track;
+    const mergedTrack = this.#merger?.hasStarted ? this.#merger.track : undefined;
     const directSlot = mergedTrack ? undefined : sharpSlot;
     const previous = this.#directSlot;
     if (previous && previous !== directSlot) this.#directEndPosition = this.#getDirectPosition();

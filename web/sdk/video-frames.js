@@ -17,12 +17,7 @@ export const SUPPORTS_FALLBACK =
 
 /** @typedef {VideoFrame | HTMLVideoElement} Picture An element is valid only until its FrameHandler returns. */
 /** @typedef {(picture: Picture, rtpTimestamp: number) => void} FrameHandler It must close the picture. */
-/**
- * @typedef {object} FrameWriter
- * @property {MediaStreamTrack} [track] It exists from the first call of `writeFrame` on.
- * @property {(picture: Picture, connectTrack?: () => void) => void} writeFrame The elements that `connectTrack`
- *   connects to the track receive the picture.
- */
+/** @typedef {{track: MediaStreamTrack, writeFrame: (picture: Picture) => void}} FrameWriter */
 
 /**
  * Returns a picture that stays valid until it is closed. Copying an element's takes Firefox over a millisecond.
@@ -87,8 +82,7 @@ function createGeneratorWriter() {
   const writer = track.writable.getWriter();
   return {
     track,
-    writeFrame(picture, connectTrack) {
-      connectTrack?.();
+    writeFrame(picture) {
       // Each input has timestamps of its own. The promise is rejected only after track.stop().
       writer.write(new VideoFrame(picture, { timestamp: 1000 * performance.now() })).catch(() => {});
     },
@@ -102,16 +96,14 @@ function createCanvasWriter() {
   const options = { alpha: false, willReadFrequently: true };
   const context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext('2d', options));
   return {
-    writeFrame(picture, connectTrack) {
+    track: canvas.captureStream().getTracks()[0],
+    writeFrame(picture) {
       const [width, height] =
         picture instanceof VideoFrame
           ? [picture.displayWidth, picture.displayHeight]
           : [picture.videoWidth, picture.videoHeight];
       if (canvas.width !== width || canvas.height !== height) Object.assign(canvas, { width, height });
       context.drawImage(picture, 0, 0);
-      // An earlier capture would start with the empty canvas.
-      this.track ??= canvas.captureStream().getTracks()[0];
-      connectTrack?.();
     },
   };
 }

@@ -214,6 +214,11 @@ export class VideoSlot {
     };
   }
 
+  /** Resolves when no further frame can reach the elements that have been disconnected from the track. */
+  async waitForDisconnection() {
+    if (HAS_MEDIA_GRAPH) await waitForMediaGraph(this.track);
+  }
+
   /**
    * Resolves when a new element would start with the track's latest frame. In Firefox one iteration
    * of the media graph takes in that frame, and the next has discarded the frames before it.
