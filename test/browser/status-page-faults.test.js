@@ -55,7 +55,7 @@ test('the status page shows each figure right or unknown during faults', async (
   await page.locator('#rooms button').click();
   await waitUntil('the members are in view', async () => (await page.$('#members button'))?.isIntersectingViewport());
   await page.locator('#members ::-p-text("ada")').click();
-  await waitForText(page, '#findings', /The uplink carries about [1-3]?\d\d kbps/);
+  await waitForText(page, '#findings', /The uplink, estimated at [1-3]?\d\d kbps, limits/);
 
   const owner = await cluster.waitUntilProtected(call.room, 1);
   const [standby] = cluster.processes.filter((other) => other.role === 'sfu' && other !== owner);
