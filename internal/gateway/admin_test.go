@@ -7,7 +7,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/gateway"
-	"github.com/curvato/steadycall/internal/sfu/control"
+	"github.com/curvato/steadycall/internal/sfu/outbox"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -72,13 +72,13 @@ func TestMuteAndEndRoomProduceOrderedEvents(t *testing.T) {
 	}
 	callAdmin(c, func(g *gateway.Gateway, done doneFunc) { g.EndRoom(room, controltest.MapPending(done)) })
 	c.Loop.RunFor(50 * time.Millisecond)
-	var actual []control.RoomEventKind
+	var actual []outbox.EventKind
 	for _, event := range c.Events {
 		actual = append(actual, event.Kind)
 	}
-	expected := []control.RoomEventKind{
-		control.EventRoomStarted, control.EventMemberJoined, control.EventMemberJoined, control.EventMemberUpdated,
-		control.EventMemberLeft, control.EventMemberLeft, control.EventRoomEnded,
+	expected := []outbox.EventKind{
+		outbox.EventRoomStarted, outbox.EventMemberJoined, outbox.EventMemberJoined, outbox.EventMemberUpdated,
+		outbox.EventMemberLeft, outbox.EventMemberLeft, outbox.EventRoomEnded,
 	}
 	if !slices.Equal(actual, expected) || clients[1].Errors[0].LeaveReason != protocol.LeaveRoomEnded {
 		t.Fatalf("events %v and errors %v, expected %v and the end of the room", actual, clients[1].Errors, expected)

@@ -19,6 +19,7 @@ import (
 	"github.com/curvato/steadycall/internal/sfu/datalog"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/sfu/mediaserver"
+	"github.com/curvato/steadycall/internal/sfu/outbox"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -108,7 +109,7 @@ func (s *server) buildControlConfig(candidates []mediaplane.Candidate) control.C
 	return controlConfig
 }
 
-func (s *server) postRoomEvent(event control.RoomEvent, done func(isRetryable bool, err error)) {
+func (s *server) postRoomEvent(event outbox.Event, done func(isRetryable bool, err error)) {
 	go func() {
 		isRetryable, err := s.webhooks.PostEvent(event)
 		s.peer.Runner.Post(func() { done(isRetryable, err) })

@@ -18,7 +18,7 @@ import (
 	"github.com/curvato/steadycall/internal/gateway"
 	"github.com/curvato/steadycall/internal/ops/admin"
 	"github.com/curvato/steadycall/internal/pki"
-	"github.com/curvato/steadycall/internal/sfu/control"
+	"github.com/curvato/steadycall/internal/sfu/outbox"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -47,9 +47,9 @@ func fetchText(t testing.TB, method, url, token string) (statusCode int, body st
 }
 
 func TestOperatorModeratesARoomAndReceivesItsEvents(t *testing.T) {
-	events := make(chan control.RoomEvent, 100)
+	events := make(chan outbox.Event, 100)
 	webhookReceiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
-		var event control.RoomEvent
+		var event outbox.Event
 		if err := json.NewDecoder(request.Body).Decode(&event); err != nil {
 			t.Error(err)
 		}

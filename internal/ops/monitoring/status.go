@@ -9,6 +9,7 @@ import (
 	"github.com/curvato/steadycall/internal/gateway"
 	"github.com/curvato/steadycall/internal/ops/config"
 	"github.com/curvato/steadycall/internal/sfu/control"
+	"github.com/curvato/steadycall/internal/sfu/outbox"
 )
 
 // Status is the body of GET /status. Of Store, Gateway and SFU, the one for Role is set.
@@ -30,10 +31,10 @@ type Status struct {
 	CPUTime time.Duration
 	// ResidentBytes is the resident set size, or 0 on a system without /proc.
 	ResidentBytes int64
-	Store         *member.Status        `json:",omitempty"`
-	Gateway       *gateway.Status       `json:",omitempty"`
-	SFU           *control.Status       `json:",omitempty"`
-	Webhooks      control.EventCounters `json:",omitzero"`
+	Store         *member.Status  `json:",omitempty"`
+	Gateway       *gateway.Status `json:",omitempty"`
+	SFU           *control.Status `json:",omitempty"`
+	Webhooks      outbox.Counters `json:",omitzero"`
 }
 
 func (s Status) getGenerationWait() string {

@@ -12,7 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/curvato/steadycall/internal/sfu/control"
+	"github.com/curvato/steadycall/internal/sfu/outbox"
 )
 
 // pipeListener accepts the connections that are sent to it.
@@ -70,7 +70,7 @@ func TestSilentHTTP2ConnectionIsReplaced(t *testing.T) {
 			latest.Store(&lossyConnection{Conn: clientEnd})
 			return latest.Load(), nil
 		}
-		_, err := sender.PostEvent(control.RoomEvent{})
+		_, err := sender.PostEvent(outbox.Event{})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -78,7 +78,7 @@ func TestSilentHTTP2ConnectionIsReplaced(t *testing.T) {
 		latest.Load().isDead.Store(true)
 		const maxAttemptCount = 4
 		for range maxAttemptCount {
-			if _, err = sender.PostEvent(control.RoomEvent{}); err == nil {
+			if _, err = sender.PostEvent(outbox.Event{}); err == nil {
 				return
 			}
 		}
@@ -93,7 +93,7 @@ func TestConnectionToAHungReceiverIsClosed(t *testing.T) {
 			clientEnd, serverEnd := net.Pipe()
 			defer serverEnd.Close()
 			sender.client.Transport.(*http.Transport).DialContext = func(context.Context, string, string) (net.Conn, error) { return clientEnd, nil }
-			go func() { _, _ = sender.PostEvent(control.RoomEvent{}) }()
+			go func() { _, _ = sender.PostEvent(outbox.Event{}) }()
 			_ = serverEnd.SetDeadline(time.Now().Add(requestTimeout + time.Second))
 			if _, err := io.Copy(io.Discard, serverEnd); err != nil {
 				t.Errorf("%s: the receiver's read ended with %v, expected a close at the request's timeout", url, err)

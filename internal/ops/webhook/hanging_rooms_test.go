@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/curvato/steadycall/internal/sfu/control"
+	"github.com/curvato/steadycall/internal/sfu/outbox"
 )
 
 const healthyResponseTime = 10 * time.Millisecond
@@ -39,7 +39,7 @@ func TestManyHangingRoomsDoNotDelayHealthyRoom(t *testing.T) {
 		for index := range hangingRoomCount {
 			posts.Go(func() {
 				for range attemptCount {
-					_, _ = sender.PostEvent(control.RoomEvent{Room: fmt.Sprint(index)})
+					_, _ = sender.PostEvent(outbox.Event{Room: fmt.Sprint(index)})
 				}
 			})
 		}
@@ -47,7 +47,7 @@ func TestManyHangingRoomsDoNotDelayHealthyRoom(t *testing.T) {
 		checkDelay := func(maxDelay time.Duration) {
 			t.Helper()
 			startTime := time.Now()
-			if _, err := sender.PostEvent(control.RoomEvent{ID: "healthy", Room: "healthy"}); err != nil || time.Since(startTime) > maxDelay {
+			if _, err := sender.PostEvent(outbox.Event{ID: "healthy", Room: "healthy"}); err != nil || time.Since(startTime) > maxDelay {
 				t.Errorf("the healthy room's event took %s with error %v, expected at most %s", time.Since(startTime), err, maxDelay)
 			}
 		}

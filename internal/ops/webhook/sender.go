@@ -13,7 +13,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/curvato/steadycall/internal/sfu/control"
+	"github.com/curvato/steadycall/internal/sfu/outbox"
 )
 
 const (
@@ -86,7 +86,7 @@ func (s *Sender) recordDuration(room string, startTime time.Time) {
 }
 
 // PostEvent makes one attempt to deliver event, and blocks until its result.
-func (s *Sender) PostEvent(event control.RoomEvent) (isRetryable bool, err error) {
+func (s *Sender) PostEvent(event outbox.Event) (isRetryable bool, err error) {
 	releasePermit := s.acquirePermit(event.Room)
 	defer releasePermit()
 	defer time.AfterFunc(slowRequestTime, releasePermit).Stop()
@@ -125,7 +125,7 @@ func classifyResponse(response *http.Response) (isRetryable bool, err error) {
 	case http.StatusBadRequest, http.StatusGone, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity:
 		return false, err
 	}
-	return true, &control.RetryAfterError{Cause: err, Delay: parseRetryAfter(response.Header)}
+	return true, &outbox.RetryAfterError{Cause: err, Delay: parseRetryAfter(response.Header)}
 }
 
 // parseRetryAfter returns the delay of RFC 9110, section 10.2.3, or 0 if header has no valid one.

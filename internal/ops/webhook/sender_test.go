@@ -16,7 +16,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/sfu/control"
+	"github.com/curvato/steadycall/internal/sfu/outbox"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -30,8 +30,8 @@ func TestEventsAreSignedAndTheirStatusIsClassified(t *testing.T) {
 		if expected, actual := "v1,"+base64.StdEncoding.EncodeToString(mac.Sum(nil)), request.Header.Get("Webhook-Signature"); actual != expected {
 			t.Errorf("signature: expected %s, actual %s", expected, actual)
 		}
-		var event control.RoomEvent
-		if err := json.Unmarshal(body, &event); err != nil || event.Kind != control.EventRoomStarted {
+		var event outbox.Event
+		if err := json.Unmarshal(body, &event); err != nil || event.Kind != outbox.EventRoomStarted {
 			t.Errorf("body %s: %v", body, err)
 		}
 		statusCode, _ := strconv.Atoi(request.Header.Get("Webhook-Id"))
@@ -43,7 +43,7 @@ func TestEventsAreSignedAndTheirStatusIsClassified(t *testing.T) {
 		200: {false, false}, 204: {false, false}, 400: {false, true}, 410: {false, true}, 422: {false, true},
 		302: {true, true}, 401: {true, true}, 403: {true, true}, 404: {true, true}, 405: {true, true}, 408: {true, true}, 429: {true, true}, 503: {true, true},
 	} {
-		isRetryable, err := sender.PostEvent(control.RoomEvent{ID: strconv.Itoa(statusCode), Kind: control.EventRoomStarted})
+		isRetryable, err := sender.PostEvent(outbox.Event{ID: strconv.Itoa(statusCode), Kind: outbox.EventRoomStarted})
 		if isRetryable != expected.isRetryable || (err != nil) != expected.hasError {
 			t.Errorf("status %d: expected %+v, actual isRetryable %t and error %v", statusCode, expected, isRetryable, err)
 		}
@@ -63,7 +63,7 @@ func TestHungRequestsDoNotBlockOthers(t *testing.T) {
 	sender := NewSender(application.URL, secret)
 	for range requestCount {
 		posts.Go(func() {
-			if _, err := sender.PostEvent(control.RoomEvent{}); err != nil {
+			if _, err := sender.PostEvent(outbox.Event{}); err != nil {
 				t.Error(err)
 			}
 		})
@@ -78,7 +78,7 @@ func TestRetryAfterIsParsed(t *testing.T) {
 	} {
 		header := http.Header{"Retry-After": {value}, "Date": {"Sat, 09 Jan 2027 10:00:00 GMT"}}
 		_, err := classifyResponse(&http.Response{StatusCode: http.StatusTooManyRequests, Header: header})
-		if actual, isRetryAfter := errors.AsType[*control.RetryAfterError](err); !isRetryAfter || actual.Delay != expected {
+		if actual, isRetryAfter := errors.AsType[*outbox.RetryAfterError](err); !isRetryAfter || actual.Delay != expected {
 			t.Errorf("Retry-After %q: error is %#v, expected a delay of %s", value, err, expected)
 		}
 	}

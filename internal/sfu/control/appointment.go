@@ -84,7 +84,7 @@ func (r *room) mustDropStandby() bool {
 // replenishCopies covers an ended room only after its release, so until then a changed or inherited roster needs standbys.
 func (r *room) needsStandbys() bool {
 	return r.participantCount > 0 || r.reservation.isPending || r.rosterVersion > r.loadedVersion || r.takeoverTime != 0 ||
-		!r.outbox.isEmpty() || r.writer.GetHeader().HasActiveRemovals(r.node.clock.GetLowerBound())
+		!r.outbox.IsEmpty() || r.writer.GetHeader().HasActiveRemovals(r.node.clock.GetLowerBound())
 }
 
 // getReplaceableStandby returns the first standby, or nil while it or the owner is being replaced.

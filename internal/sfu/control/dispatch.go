@@ -1,10 +1,6 @@
 package control
 
 import (
-	"maps"
-	"slices"
-
-	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 )
@@ -41,7 +37,7 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 		n.store.relay.handleReply(envelope.StoreReply)
 	case envelope.Locate != nil:
 		n.store.MergeStatus(envelope.Locate.Store)
-		n.handleLocate(address, envelope.Locate)
+		n.lookups.HandleLocate(address, envelope.Locate)
 	case envelope.Location != nil:
 		n.handleLocation(address, envelope.Location)
 	case envelope.Query != nil:
@@ -51,11 +47,8 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 	case envelope.SilentRooms != nil:
 		n.handleSilentRooms(envelope.SilentRooms)
 	case envelope.Holding != nil:
-		if lookup := n.lookups[envelope.Holding.Room]; lookup != nil {
-			lookup.hasOwnerAnswered = lookup.hasOwnerAnswered || address == lookup.header.Owner.Address
-			lookup.handleHolding(address, envelope.Holding.Owner)
-		} else {
-			n.handleOwnerHolding(address, envelope.Holding)
+		if hasLookup := n.lookups.HandleHolding(address, envelope.Holding); !hasLookup {
+			n.scanner.HandleHolding(address, envelope.Holding)
 		}
 	case envelope.Attach != nil:
 		n.handleAttach(address, envelope.Attach)
@@ -122,9 +115,7 @@ func (n *Node) HandleDisconnect(address string) {
 	if watch := n.ownerWatches.Get(address); watch != nil {
 		watch.checkOwner()
 	}
-	for _, name := range slices.Sorted(maps.Keys(n.lookups)) {
-		n.lookups[name].handleHolding(address, roster.Grant{})
-	}
+	n.lookups.HandleDisconnect(address)
 }
 
 // HandleEvent takes an event from a media worker.

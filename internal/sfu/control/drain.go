@@ -165,11 +165,11 @@ func (d *drain) moveRooms() {
 	hasTarget, hasUndeliveredEvents := n.peers.hasPossibleTarget(), false
 	isFlushing := now.Sub(d.startTime) < eventFlushTimeout
 	for _, r := range n.rooms.ListValues() {
-		r.outbox.writeProgress()
-		hasUndeliveredEvents = hasUndeliveredEvents || !r.outbox.isEmpty()
-		if r.isEmpty() && r.outbox.isEmpty() {
+		r.outbox.WriteProgress()
+		hasUndeliveredEvents = hasUndeliveredEvents || !r.outbox.IsEmpty()
+		if r.isEmpty() && r.outbox.IsEmpty() {
 			r.releaseIfSettled()
-		} else if target := r.getMoveTarget(); d.plan.isComplete && r.move == nil && target != nil && !r.isMovePostponed(target) && (!isFlushing || !r.outbox.isAdvancing()) {
+		} else if target := r.getMoveTarget(); d.plan.isComplete && r.move == nil && target != nil && !r.isMovePostponed(target) && (!isFlushing || !r.outbox.IsAdvancing()) {
 			r.move = &move{startTime: now}
 			r.advanceMove()
 		}

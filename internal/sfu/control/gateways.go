@@ -9,6 +9,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/sfu/cleanup"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -18,7 +19,7 @@ const (
 	// A gateway whose link has broken is told of this node every announcementInterval, for
 	// restartPeriod. By then the node has noticed an outage of the store, which prolongs that.
 	announcementInterval = 400 * time.Millisecond
-	restartPeriod        = 2 * cleanupInterval
+	restartPeriod        = 2 * cleanup.Interval
 	// gatewayMemory is how long a broken link is remembered, for a gateway that was only paused.
 	gatewayMemory = 10 * time.Minute
 	// More than maxUnscheduledGateways take turns, so that one heartbeat arrives every slotInterval.
@@ -136,7 +137,7 @@ func (n *Node) checkGateways() {
 	for _, link := range n.gateways.ListValues() {
 		switch silence := n.monitor.GetRunningTime().Sub(link.receiveTime); {
 		// A silent gateway is part of the sign of a partition.
-		case silence > gatewayMemory && !n.store.hasRecentlyFailed() && (n.renewal.suspicionTime == 0 || isScaledDown && link.hasExited):
+		case silence > gatewayMemory && !n.store.hasRecentlyFailed() && (n.renewer.GetSuspicionTime() == 0 || isScaledDown && link.hasExited):
 			n.gateways.Delete(link.address)
 		case silence > gatewayTimeout:
 			link.breakLink()

@@ -11,6 +11,8 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/sfu/cleanup"
+	"github.com/curvato/steadycall/internal/sfu/lookup"
 )
 
 // archiveSweepInterval spaces the scans for expired copies.
@@ -30,12 +32,12 @@ type observedStore struct {
 
 // hasRecentlyFailed reports a failure since the cleanup scan last sampled the store.
 func (s *observedStore) hasRecentlyFailed() bool {
-	return s.failureTime != 0 && s.monitor.GetRunningTime().Sub(s.failureTime) < cleanupInterval+time.Second
+	return s.failureTime != 0 && s.monitor.GetRunningTime().Sub(s.failureTime) < cleanup.Interval+time.Second
 }
 
-// wasRecentlyLate reports whether a partition may just have healed, so that connections to other nodes are still retransmitting.
-func (s *observedStore) wasRecentlyLate() bool {
-	return s.delayTime != 0 && s.monitor.GetRunningTime().Sub(s.delayTime) < maxBackoffPeriod+queryTimeout
+// WasRecentlyLate reports whether a partition may just have healed, so that connections to other nodes are still retransmitting.
+func (s *observedStore) WasRecentlyLate() bool {
+	return s.delayTime != 0 && s.monitor.GetRunningTime().Sub(s.delayTime) < maxBackoffPeriod+lookup.QueryTimeout
 }
 
 func (s *observedStore) Execute(transaction store.Transaction, done func(store.Result, error)) {

@@ -66,11 +66,7 @@ func (n *Node) hasLostGateway(peer *liveness.Peer) bool {
 // handleSilentRooms takes a gateway's report that the clients of these rooms' owner have lost their media.
 // That shows a failure and not a partition, also of the owners that have no client at that gateway.
 func (n *Node) handleSilentRooms(names []string) {
-	for _, name := range names {
-		if l := n.lookups[name]; l != nil {
-			l.request.HasLostMedia, l.request.MayBePartitioned = true, false
-		}
-	}
+	n.lookups.HandleMediaLoss(names)
 	if slices.ContainsFunc(names, func(name string) bool { return n.getKnownOwner(name).Address != "" }) {
 		n.clientSilenceTime = n.loop.Now()
 		n.checkOwners()

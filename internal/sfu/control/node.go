@@ -17,8 +17,11 @@ import (
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/sfu/cleanup"
 	"github.com/curvato/steadycall/internal/sfu/datalog"
+	"github.com/curvato/steadycall/internal/sfu/lookup"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+	"github.com/curvato/steadycall/internal/sfu/outbox"
 )
 
 // Config configures a Node.
@@ -50,7 +53,7 @@ type Config struct {
 	DataRates datalog.Rates
 	// PostRoomEvent, if it is set, makes one attempt to deliver an event of a room
 	// that this node owns, and later calls done on Loop.
-	PostRoomEvent func(event RoomEvent, done func(isRetryable bool, err error))
+	PostRoomEvent func(event outbox.Event, done func(isRetryable bool, err error))
 	// HandleSurge, if it is set, is called when a takeover or a burst of joins is about to add many sessions.
 	HandleSurge func()
 }
@@ -83,15 +86,15 @@ type Node struct {
 	pathComparison                  pathComparison
 	sizeSuspicion                   sizeSuspicion
 
-	rooms        sorted.Map[string, *room]
-	standbyRooms sorted.Map[string, *standbyRoom]
-	ownerWatches sorted.Map[string, *ownerWatch]
-	gateways     sorted.Map[string, *gatewayLink]
-	lookups      map[string]*lookup
-	archive      *generation.Archive
-	dismissals   dismissals
-	// queriedOwners holds, by room, the owners that the latest step of the scan has asked.
-	queriedOwners map[string]roster.Grant
+	rooms         sorted.Map[string, *room]
+	standbyRooms  sorted.Map[string, *standbyRoom]
+	ownerWatches  sorted.Map[string, *ownerWatch]
+	gateways      sorted.Map[string, *gatewayLink]
+	lookups       *lookup.Service
+	renewer       *lookup.Renewer
+	scanner       *cleanup.Scanner
+	archive       *generation.Archive
+	dismissals    dismissals
 	resumeQueue   resumeQueue
 	replays       *replayQueue
 	snapshotCount uint64
@@ -113,7 +116,6 @@ type Node struct {
 	// last not alone in that. Both are on the monitor's running clock.
 	gatewayLossTime, servedTime eventloop.Time
 	startTime                   eventloop.Time
-	renewal                     renewal
 	// hasRegistered means that the store has had the record of self. Before that, the node claims no room.
 	isRegistering, hasRegistered bool
 	// isExiting means that the node has announced its exit.
@@ -132,13 +134,13 @@ type Node struct {
 	unreliableUntil eventloop.Time
 	refusalCount    uint64
 	rejoinCount     uint64
-	eventCounters   EventCounters
+	eventCounters   outbox.Counters
 }
 
 // New starts a Node, which registers itself in the store.
 func New(config Config) *Node {
 	n := &Node{
-		config: config, loop: config.Loop, logger: config.Logger, lookups: map[string]*lookup{}, startTime: config.Loop.Now(),
+		config: config, loop: config.Loop, logger: config.Logger, startTime: config.Loop.Now(),
 
 		self: registry.Node{
 			Name: config.Name, Address: config.Address, Zone: config.Zone,
@@ -160,7 +162,7 @@ func New(config Config) *Node {
 	n.retirements = registry.NewRetirements(n.loop, n.store, n.handleRetirement)
 	n.registry = registry.WatchCell(n.store, n.logger, config.Address, n.handleRegistryChange)
 	n.maintenanceTimer = n.loop.RunAfter(maintenanceInterval, n.runMaintenance)
-	n.startCleanup()
+	n.startLookups()
 	return n
 }
 

@@ -11,23 +11,23 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
-	"github.com/curvato/steadycall/internal/sfu/control"
+	"github.com/curvato/steadycall/internal/sfu/outbox"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 	"github.com/curvato/steadycall/protocol"
 )
 
 var errWebhookStatus = errors.New("application answered with an error status")
 
-func failEveryWebhook(control.RoomEvent) (isRetryable bool, err error) { return true, errWebhookStatus }
+func failEveryWebhook(outbox.Event) (isRetryable bool, err error) { return true, errWebhookStatus }
 
-func describeEvent(event control.RoomEvent) string {
+func describeEvent(event outbox.Event) string {
 	return fmt.Sprint(event.RosterVersion, " ", event.Kind)
 }
 
 // listUniqueEvents describes the first delivery of each event of the room, and checks that its repetitions equal it.
 func listUniqueEvents(t *testing.T, c *cluster) (descriptions []string) {
 	t.Helper()
-	byID := map[string]control.RoomEvent{}
+	byID := map[string]outbox.Event{}
 	for _, event := range c.Events {
 		if first, isRepeated := byID[event.ID]; isRepeated && !reflect.DeepEqual(first, event) {
 			t.Fatalf("event %+v was repeated as %+v", first, event)
@@ -210,7 +210,7 @@ func TestEventsArriveAfterLongStoreOutage(t *testing.T) {
 func TestBacklogOfOneRoomIsKeptAndDelaysNoOther(t *testing.T) {
 	const otherRoomCount, memberCount, updateCount = 20, 50, 100
 	c := controltest.New(t, controltest.Options{NodeCount: 1})
-	c.GetWebhookFailure = func(event control.RoomEvent) (bool, error) {
+	c.GetWebhookFailure = func(event outbox.Event) (bool, error) {
 		if event.Room == room {
 			return failEveryWebhook(event)
 		}
@@ -247,9 +247,9 @@ func TestBacklogOfOneRoomIsKeptAndDelaysNoOther(t *testing.T) {
 func TestFailedEventIsDroppedAlone(t *testing.T) {
 	for _, isRetryable := range []bool{false, true} {
 		c := controltest.New(t, controltest.Options{})
-		var attempts []control.RoomEvent
-		c.GetWebhookFailure = func(event control.RoomEvent) (bool, error) {
-			if event.Kind != control.EventRoomStarted {
+		var attempts []outbox.Event
+		c.GetWebhookFailure = func(event outbox.Event) (bool, error) {
+			if event.Kind != outbox.EventRoomStarted {
 				return false, nil
 			}
 			attempts = append(attempts, event)
@@ -263,7 +263,7 @@ func TestFailedEventIsDroppedAlone(t *testing.T) {
 			t.Errorf("isRetryable %t: attempts are %+v", isRetryable, attempts)
 		}
 		owner, _ := c.GetRoles(room)
-		if expected, actual := (control.EventCounters{Delivered: 2, Dropped: 1}), owner.Node.GetStatus().EventCounters; actual != expected {
+		if expected, actual := (outbox.Counters{Delivered: 2, Dropped: 1}), owner.Node.GetStatus().EventCounters; actual != expected {
 			t.Errorf("counters: expected %+v, actual %+v", expected, actual)
 		}
 	}

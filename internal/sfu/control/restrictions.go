@@ -146,22 +146,6 @@ func (r *room) recordMemberAck(applied *wire.Applied) {
 	r.scheduleEnforcement()
 }
 
-// adoptExposedRooms claims the released rooms of headers in which an owner could end a record:
-// its node is retired, or is registered and may answer a dismissal.
-func (n *Node) adoptExposedRooms(headers []roster.Header) {
-	adoptedCount := 0
-	for _, header := range headers {
-		isSettled := len(header.Exposure.Records) == 0
-		for _, record := range header.Exposure.Records {
-			isSettled = n.trackRetirement(record.Grant) || n.registry.GetNode(record.Grant.Address) != nil || isSettled
-		}
-		if isSettled && adoptedCount < maxRepairCount {
-			adoptedCount++
-			n.adoptRoom(header.Room, header.Owner.Epoch)
-		}
-	}
-}
-
 // trackRetirement asks to be kept informed of the process that holds grant, and reports whether it is known to be retired.
 func (n *Node) trackRetirement(grant roster.Grant) (isRetired bool) {
 	process := registry.Process{Address: grant.Address, Incarnation: grant.Incarnation}

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/sfu/control"
+	"github.com/curvato/steadycall/internal/sfu/outbox"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 )
 
@@ -13,9 +13,9 @@ func TestWebhookRetryWaitsForTheRequestedDelay(t *testing.T) {
 	t.Parallel()
 	for requested, expected := range map[time.Duration]time.Duration{time.Minute: time.Minute, 24 * time.Hour: 5 * time.Minute} {
 		c := controltest.New(t, controltest.Options{})
-		c.GetWebhookFailure = func(control.RoomEvent) (bool, error) {
+		c.GetWebhookFailure = func(outbox.Event) (bool, error) {
 			c.GetWebhookFailure = nil
-			return true, &control.RetryAfterError{Cause: errors.New("status 429"), Delay: requested}
+			return true, &outbox.RetryAfterError{Cause: errors.New("status 429"), Delay: requested}
 		}
 		c.NewClient(room).Start()
 		actual := c.WaitUntil(expected+time.Second, "both events are delivered", func() bool { return len(c.Events) == 2 })

@@ -11,6 +11,7 @@ import (
 	"github.com/curvato/steadycall/internal/media/beacon"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+	"github.com/curvato/steadycall/internal/sfu/outbox"
 	"github.com/curvato/steadycall/internal/sfu/session"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -51,7 +52,7 @@ type room struct {
 	speakers      speakerList
 	data          roomData
 	lastSerial    uint64
-	outbox        outbox
+	outbox        outbox.Outbox
 	enforcement   roomEnforcement
 	// endVersion is that of the last leave of the latest end of a room above maxAnnouncedEndSize, or 0.
 	endVersion uint64
@@ -217,7 +218,7 @@ func (r *room) runTick() {
 
 // releaseIfSettled gives up an empty room, unless its webhook events or a request of the server API still need this owner.
 func (r *room) releaseIfSettled() {
-	if r.outbox.isEmpty() && len(r.enforcement.requests) == 0 {
+	if r.outbox.IsEmpty() && len(r.enforcement.requests) == 0 {
 		r.release()
 	}
 }
@@ -257,7 +258,7 @@ func (r *room) close(owner roster.Grant, closeDelay time.Duration) {
 	n := r.node
 	r.isClosed = true
 	r.timer.Stop()
-	r.outbox.close()
+	r.outbox.Close()
 	r.archiveRoster()
 	r.dropStandbys(owner)
 	r.updateCounts()

@@ -3,6 +3,7 @@ package control
 import (
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/sfu/outbox"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -11,7 +12,11 @@ func (r *room) installWriter(previous roster.Header, writer *roster.Writer) {
 	writer.Clock = r.node.clock
 	r.writer, r.rosterVersion, r.loadedVersion = writer, writer.Committed.GetVersion(), writer.Committed.GetVersion()
 	writer.HandleCommit, writer.HandleFenced, writer.HandleLoss = r.handleCommit, r.yieldOwnership, r.reportLoss
-	r.openOutbox()
+	r.outbox.Open(outbox.Config{
+		Loop: r.node.loop, Logger: r.logger, Room: r.key.Name, GetRunningTime: r.node.monitor.GetRunningTime,
+		GetGeneration: func() string { return r.node.store.GetOpenRecord().ID },
+		PostEvent:     r.node.config.PostRoomEvent, Counters: &r.node.eventCounters,
+	}, writer)
 	r.loadEnforcement()
 	for _, superseded := range previous.ListHolders() {
 		if superseded.Epoch == r.key.Epoch || r.node.getStandbyLink(r.key.Name, superseded.Epoch) != nil {
@@ -59,7 +64,7 @@ func (r *room) runDeferred() {
 
 func (r *room) handleCommit(changes []roster.Change) {
 	r.rosterVersion = changes[len(changes)-1].Version
-	r.outbox.addChanges(changes)
+	r.outbox.AddChanges(changes)
 	members := r.members.ListValues()
 	if changes[0].Version <= r.endVersion {
 		// Telling each ended member of the others' leaves would take quadratic time. Each is told of its own.

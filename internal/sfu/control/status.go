@@ -6,6 +6,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+	"github.com/curvato/steadycall/internal/sfu/outbox"
 )
 
 // maxRecentTakeovers exceeds the rooms that one failure moves to one node.
@@ -35,7 +36,7 @@ type Status struct {
 	// RejoinCount counts the media sessions that were replaced by new ones.
 	RejoinCount uint64
 	// EventCounters is served beside this Status, not in it.
-	EventCounters EventCounters `json:"-"`
+	EventCounters outbox.Counters `json:"-"`
 	// RecentTakeovers holds the latest 1,024 takeovers and handovers, oldest first.
 	RecentTakeovers []Takeover
 	// Workers holds the latest cumulative counters of each worker.

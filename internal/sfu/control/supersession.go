@@ -38,7 +38,7 @@ type claimProbe struct {
 // checkSupersession probes the store on the signs of a later owner, and sends the clients away if that fails.
 func (r *room) checkSupersession() {
 	n, now := r.node, r.node.monitor.GetRunningTime()
-	hasSigns, suspicionTime := r.hasSupersessionSigns(), n.renewal.suspicionTime
+	hasSigns, suspicionTime := r.hasSupersessionSigns(), n.renewer.GetSuspicionTime()
 	isCheckDue := suspicionTime != 0 && now.Sub(max(r.claimProbe.startTime, suspicionTime)) >= claimCheckInterval
 	if isCheckDue || hasSigns && now.Sub(r.claimProbe.startTime) >= probeInterval {
 		r.probeClaim()

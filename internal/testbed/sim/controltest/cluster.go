@@ -25,6 +25,7 @@ import (
 	"github.com/curvato/steadycall/internal/sfu/control"
 	"github.com/curvato/steadycall/internal/sfu/datalog"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+	"github.com/curvato/steadycall/internal/sfu/outbox"
 	"github.com/curvato/steadycall/internal/transport/ice"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -58,11 +59,11 @@ type Cluster struct {
 	// WriteCount counts the transactions that changed the store.
 	WriteCount int
 	// Events holds the webhook events that the receiver has accepted, repetitions included.
-	Events []control.RoomEvent
+	Events []outbox.Event
 	// WebhookDelay is how long the webhook receiver takes to answer.
 	WebhookDelay time.Duration
 	// GetWebhookFailure, if it is set, returns the receiver's answer to event. A nil err accepts it.
-	GetWebhookFailure func(event control.RoomEvent) (isRetryable bool, err error)
+	GetWebhookFailure func(event outbox.Event) (isRetryable bool, err error)
 	// GetExtraDelay, if it is set, returns the constant delay that is added to the path from source to target.
 	GetExtraDelay func(source, target *Process) time.Duration
 	// ObserveEnvelope, if it is set, sees each envelope when it is sent.

@@ -1,9 +1,9 @@
 package controltest
 
-import "github.com/curvato/steadycall/internal/sfu/control"
+import "github.com/curvato/steadycall/internal/sfu/outbox"
 
 // postRoomEvent passes event to the cluster's webhook receiver.
-func (i *instance) postRoomEvent(event control.RoomEvent, done func(isRetryable bool, err error)) {
+func (i *instance) postRoomEvent(event outbox.Event, done func(isRetryable bool, err error)) {
 	c := i.process.cluster
 	var isRetryable bool
 	var err error

@@ -1,11 +1,9 @@
-package control
+package lookup
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
-	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/wire"
@@ -14,7 +12,8 @@ import (
 
 // Both sides of a partition may reach the store. A node that suspects one shows there that it still serves its rooms.
 const (
-	renewalInterval = 2 * maintenanceInterval
+	// RenewalInterval separates the writes of its key.
+	RenewalInterval = 400 * time.Millisecond
 	// renewalTimeout is how long a lookup waits for the next renewal. It delays the recovery of a room whose nodes fail during a partition.
 	renewalTimeout = 1500 * time.Millisecond
 	// firstRenewalTimeout is how long a lookup waits for the first renewal of an owner that has just claimed. It delays the recovery after that owner's failure.
@@ -23,49 +22,69 @@ const (
 	suspicionMemory = 5 * time.Second
 )
 
-// renewal is the state of the node's renewal key.
-type renewal struct {
+// NodeState is the input of a Renewer.
+type NodeState struct {
+	Incarnation uint64
+	// SeesPartition means that a peer and a gateway are both lost.
+	SeesPartition bool
+	// IsServing means that the node has rooms, and that it works for their clients.
+	IsServing bool
+}
+
+// Renewer writes a node's renewal key.
+type Renewer struct {
+	store   store.Store
+	address string
 	// suspicionTime is since when a peer and a gateway have both been lost, or 0, and
 	// evidenceTime when that was last seen. The times are on the monitor's running clock.
 	suspicionTime, evidenceTime, writeTime eventloop.Time
 	isWriting, mayBeStored                 bool
 }
 
-func (n *Node) renewIfPartitioned() {
-	state, now := &n.renewal, n.monitor.GetRunningTime()
+// NewRenewer returns the Renewer of the node at address.
+func NewRenewer(target store.Store, address string) *Renewer {
+	return &Renewer{store: target, address: address}
+}
+
+// GetSuspicionTime returns since when the node has seen the signs of a partition, or 0.
+func (r *Renewer) GetSuspicionTime() eventloop.Time { return r.suspicionTime }
+
+// Advance writes or deletes the key if that is due at now, which is on the running clock.
+// The caller calls it twice in each RenewalInterval.
+func (r *Renewer) Advance(now eventloop.Time, node NodeState) {
 	switch {
-	case n.findGatewayLoss() != 0 && slices.ContainsFunc(n.monitor.ListPeers(), func(peer *liveness.Peer) bool { return peer.IsDown(standbyTimeout) }):
-		state.suspicionTime, state.evidenceTime = cmp.Or(state.suspicionTime, now), now
-	case now.Sub(state.evidenceTime) > suspicionMemory:
-		state.suspicionTime = 0
+	case node.SeesPartition:
+		r.suspicionTime, r.evidenceTime = cmp.Or(r.suspicionTime, now), now
+	case now.Sub(r.evidenceTime) > suspicionMemory:
+		r.suspicionTime = 0
 	}
-	isServing := state.suspicionTime != 0 && n.rooms.GetCount() > 0 && n.hasGateway() && !n.hasNoClusterInput() && !n.workers.isHung()
-	if state.isWriting || now.Sub(state.writeTime) < renewalInterval-maintenanceInterval/2 || !isServing && !state.mayBeStored {
+	isServing := r.suspicionTime != 0 && node.IsServing
+	if r.isWriting || now.Sub(r.writeTime) < RenewalInterval*3/4 || !isServing && !r.mayBeStored {
 		return
 	}
-	key := schema.GetRenewalKey(n.self.Address)
+	key := schema.GetRenewalKey(r.address)
 	operation := store.Operation{Kind: store.Delete, Key: key}
 	if isServing {
-		operation = schema.NewPut(key, n.self.Incarnation)
+		operation = schema.NewPut(key, node.Incarnation)
 	}
-	state.isWriting, state.mayBeStored, state.writeTime = true, true, now
-	n.store.Execute(store.Transaction{Then: []store.Operation{operation}}, func(_ store.Result, err error) {
-		state.isWriting, state.mayBeStored = false, isServing || err != nil
+	r.isWriting, r.mayBeStored, r.writeTime = true, true, now
+	r.store.Execute(store.Transaction{Then: []store.Operation{operation}}, func(_ store.Result, err error) {
+		r.isWriting, r.mayBeStored = false, isServing || err != nil
 	})
 }
 
 // claimUnlessRenewed claims a room whose owner has not answered, unless that owner keeps renewing its key.
 func (l *lookup) claimUnlessRenewed() {
-	n, owner := l.node, l.header.Owner
-	if l.queried = nil; l.request.HasLostMedia || l.hasOwnerAnswered || owner.Address == "" || owner.Address == n.self.Address {
+	owner := l.header.Owner
+	if l.queried = nil; l.request.HasLostMedia || l.hasOwnerAnswered || owner.Address == "" || owner.Address == l.Address {
 		l.claimRoom()
 		return
 	}
-	startTime := n.monitor.GetRunningTime()
+	startTime := l.Monitor.GetRunningTime()
 	var firstRevision int64
 	var readRenewal func()
 	handleResult := func(result store.Result, err error) {
-		age := n.monitor.GetRunningTime().Sub(startTime)
+		age := l.Monitor.GetRunningTime().Sub(startTime)
 		isAbsent := err == nil && (len(result.Entries[0]) == 0 || !isRenewalOf(result.Entries[0][0], owner.Incarnation))
 		switch {
 		case err != nil:
@@ -73,16 +92,16 @@ func (l *lookup) claimUnlessRenewed() {
 		case l.request.HasLostMedia, age >= renewalTimeout, isAbsent && (!l.request.WasOwnerNeverReached || age >= firstRenewalTimeout):
 			l.claimRoom()
 		case isAbsent:
-			n.loop.RunAfter(renewalInterval/8, readRenewal)
+			l.Loop.RunAfter(RenewalInterval/8, readRenewal)
 		case firstRevision != 0 && result.Entries[0][0].Revision != firstRevision:
 			l.finish(wire.Location{Owner: owner})
 		default:
 			firstRevision = result.Entries[0][0].Revision
-			n.loop.RunAfter(renewalInterval/2, readRenewal)
+			l.Loop.RunAfter(RenewalInterval/2, readRenewal)
 		}
 	}
 	readRenewal = func() {
-		n.store.Execute(store.Transaction{Then: []store.Operation{{Kind: store.Get, Key: schema.GetRenewalKey(owner.Address)}}}, handleResult)
+		l.Store.Execute(store.Transaction{Then: []store.Operation{{Kind: store.Get, Key: schema.GetRenewalKey(owner.Address)}}}, handleResult)
 	}
 	readRenewal()
 }

@@ -1,0 +1,213 @@
+// Package outbox turns a room's committed changes into webhook events, and delivers them.
+//
+// Invariants:
+//   - Events leave in the order of their roster versions, with at most one attempt in flight.
+//   - An event's ID depends only on its change, so it is the same at every owner.
+//   - The header's unreported version never passes an event that has been neither delivered nor dropped.
+//     The next owner continues from there in the roster's log, so delivery is at least once.
+package outbox
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/protocol"
+)
+
+const (
+	// An event is retried with doubling delays, and holds up its room's later events meanwhile.
+	firstRetryDelay = 250 * time.Millisecond
+	maxRetryDelay   = 15 * time.Second
+	// eventRetryPeriod is how long after an event was queued a failed attempt is repeated.
+	eventRetryPeriod = 5 * time.Minute
+	// maxEventWait bounds the log while attempts time out more slowly than events arise.
+	// After a failed attempt, older events are dropped without one of their own.
+	maxEventWait = time.Hour
+	// progressDelay is how long the record of a delivery waits to share another
+	// write. A longer one saves writes, and repeats more events after a crash.
+	progressDelay = 5 * time.Second
+)
+
+// Config is the environment of an Outbox.
+type Config struct {
+	Loop   *eventloop.Loop
+	Logger *slog.Logger
+	Room   string
+	// GetRunningTime is a clock that stops while the process is stalled.
+	GetRunningTime func() eventloop.Time
+	GetGeneration  func() string
+	// PostEvent makes one attempt, and later calls done on Loop. If it is nil, the room has no events.
+	PostEvent func(event Event, done func(isRetryable bool, err error))
+	// Counters may be shared with other rooms.
+	Counters *Counters
+}
+
+// Outbox holds the undelivered events of one room. The zero value is closed, and delivers nothing.
+type Outbox struct {
+	config Config
+	// writer is nil unless the Outbox is open.
+	writer *roster.Writer
+	queue  []queuedEvent
+	// memberCount and isReplacing describe the room after the latest queued change.
+	memberCount int
+	isReplacing bool
+	// stagedVersion is the unreported version of the latest write that WriteProgress has caused.
+	stagedVersion            uint64
+	retryDelay               time.Duration
+	postTimer, progressTimer *eventloop.Timer
+}
+
+type queuedEvent struct {
+	Event
+	// queueTime is from Config.GetRunningTime, so a pause of this node uses up no retries.
+	queueTime eventloop.Time
+}
+
+// Open queues the events that earlier owners may not have delivered.
+func (o *Outbox) Open(config Config, writer *roster.Writer) {
+	if config.PostEvent == nil {
+		writer.SetUnreportedVersion(0)
+		return
+	}
+	*o = Outbox{config: config, writer: writer, memberCount: writer.Committed.GetMemberCount(), retryDelay: firstRetryDelay}
+	o.postTimer, o.progressTimer = config.Loop.NewTimer(o.postOldest), config.Loop.NewTimer(o.WriteProgress)
+	firstVersion := cmp.Or(writer.GetUnreportedVersion(), writer.Committed.GetVersion()+1)
+	writer.SetUnreportedVersion(firstVersion)
+	log := writer.Committed.GetLog()
+	reportedCount := len(log)
+	for ; reportedCount > 0 && log[reportedCount-1].Version >= firstVersion; reportedCount-- {
+		o.memberCount -= log[reportedCount-1].GetMemberCountDelta()
+	}
+	o.isReplacing = reportedCount > 0 && log[reportedCount-1].Reason == protocol.LeaveReplaced
+	o.AddChanges(log[reportedCount:])
+}
+
+// IsEmpty reports whether no event waits.
+func (o *Outbox) IsEmpty() bool { return len(o.queue) == 0 }
+
+// IsAdvancing reports whether events wait, and the receiver has not failed since it last accepted one.
+func (o *Outbox) IsAdvancing() bool { return !o.IsEmpty() && o.retryDelay == firstRetryDelay }
+
+// AddChanges queues the events of changes, which have just committed.
+func (o *Outbox) AddChanges(changes []roster.Change) {
+	if o.writer == nil {
+		return
+	}
+	for _, change := range changes {
+		o.memberCount += change.GetMemberCountDelta()
+		switch change.Kind {
+		case protocol.ChangeJoin:
+			if o.memberCount == 1 && !o.isReplacing {
+				o.queueEvent(EventRoomStarted, &change, nil)
+			}
+			o.queueEvent(EventMemberJoined, &change, &change.Record.Member)
+		case protocol.ChangeUpdate:
+			o.queueEvent(EventMemberUpdated, &change, &change.Record.Member)
+		case protocol.ChangeLeave:
+			o.queueEvent(EventMemberLeft, &change, &change.Record.Member)
+			if o.memberCount == 0 && change.Reason != protocol.LeaveReplaced {
+				o.queueEvent(EventRoomEnded, &change, nil)
+			}
+		}
+		o.isReplacing = change.Reason == protocol.LeaveReplaced
+	}
+}
+
+func (o *Outbox) queueEvent(kind EventKind, change *roster.Change, member *protocol.Member) {
+	// The time tells the change from one that had the same version in a history that the store has lost.
+	digest := sha256.Sum256(fmt.Appendf(nil, "%s %d %d %s", kind, change.Version, change.Time, o.config.Room))
+	if o.IsEmpty() {
+		o.postTimer.SetAfter(0)
+	}
+	o.queue = append(o.queue, queuedEvent{Event{
+		ID: hex.EncodeToString(digest[:16]), Kind: kind, Room: o.config.Room, RosterVersion: change.Version,
+		Time: change.Time.ToStandard().UTC(), Member: member, Reason: change.Reason,
+		Generation: o.config.GetGeneration(),
+	}, o.config.GetRunningTime()})
+}
+
+func (o *Outbox) getOldestAge() time.Duration {
+	return o.config.GetRunningTime().Sub(o.queue[0].queueTime)
+}
+
+func (o *Outbox) postOldest() {
+	isLastAttempt := o.getOldestAge() >= eventRetryPeriod
+	o.config.PostEvent(o.queue[0].Event, func(isRetryable bool, err error) {
+		if o.writer != nil {
+			o.handleResult(isRetryable && !isLastAttempt, err)
+		}
+	})
+}
+
+func (o *Outbox) handleResult(isRetried bool, err error) {
+	var requestedDelay time.Duration
+	if request, hasRequest := errors.AsType[*RetryAfterError](err); hasRequest {
+		requestedDelay = min(max(request.Delay, 0), eventRetryPeriod)
+	}
+	switch {
+	case err == nil:
+		o.config.Counters.Delivered++
+		o.retryDelay = firstRetryDelay
+		o.removeOldest()
+	case isRetried:
+		o.postTimer.SetAfter(max(o.retryDelay, requestedDelay))
+		o.retryDelay = min(2*o.retryDelay, maxRetryDelay)
+		return
+	default:
+		o.dropOldest(err)
+		for !o.IsEmpty() && o.getOldestAge() > maxEventWait {
+			o.dropOldest(err)
+		}
+	}
+	if !o.IsEmpty() {
+		o.postTimer.SetAfter(requestedDelay)
+	}
+}
+
+func (o *Outbox) dropOldest(cause error) {
+	event := &o.queue[0]
+	o.config.Counters.Dropped++
+	o.config.Logger.Warn("dropped a webhook event", "kind", event.Kind, "roster_version", event.RosterVersion, "error", cause)
+	o.removeOldest()
+}
+
+func (o *Outbox) removeOldest() {
+	o.queue[0] = queuedEvent{}
+	o.queue = o.queue[1:]
+	o.writer.SetUnreportedVersion(o.getUnreportedVersion())
+	o.progressTimer.SetAfter(progressDelay)
+}
+
+func (o *Outbox) getUnreportedVersion() uint64 {
+	if o.IsEmpty() {
+		return o.writer.Committed.GetVersion() + 1
+	}
+	return o.queue[0].RosterVersion
+}
+
+// WriteProgress records the deliveries so far, unless another write has done so.
+func (o *Outbox) WriteProgress() {
+	if o.writer == nil {
+		return
+	}
+	if version := o.getUnreportedVersion(); version != o.writer.GetUnreportedVersion() && version != o.stagedVersion {
+		o.stagedVersion = version
+		o.writer.StageHeader()
+	}
+}
+
+// Close discards the waiting events, which the next owner delivers.
+func (o *Outbox) Close() {
+	if o.writer != nil {
+		o.postTimer.Stop()
+		o.progressTimer.Stop()
+		*o = Outbox{}
+	}
+}

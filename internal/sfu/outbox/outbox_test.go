@@ -1,0 +1,99 @@
+package outbox_test
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/store/memstore"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/sfu/outbox"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// testOwner is the owner of one room, whose receiver answers with failure.
+type testOwner struct {
+	outbox.Outbox
+	writer   *roster.Writer
+	attempts []outbox.Event
+	counters outbox.Counters
+	failure  error
+}
+
+func newStore() memstore.Client {
+	return memstore.Client{Database: memstore.New(), Loop: eventloop.New(eventloop.Time(time.Hour))}
+}
+
+func claimRoom(target memstore.Client, failure error) *testOwner {
+	o, loop := &testOwner{failure: failure}, target.Loop
+	roster.ReadHeader(target, "room", func(header roster.Header, _ error) {
+		grant := roster.Grant{Address: "node", Epoch: header.LastEpoch + 1}
+		roster.Claim(loop, target, header, grant, func(writer *roster.Writer, _ error) { o.writer = writer })
+	})
+	loop.RunFor(10 * time.Millisecond)
+	o.writer.HandleCommit = o.AddChanges
+	o.Open(outbox.Config{
+		Loop: loop, Logger: slog.New(slog.DiscardHandler), Room: "room", Counters: &o.counters,
+		GetRunningTime: loop.Now, GetGeneration: func() string { return "1" },
+		PostEvent: func(event outbox.Event, done func(bool, error)) {
+			o.attempts = append(o.attempts, event)
+			done(true, o.failure)
+		},
+	}, o.writer)
+	return o
+}
+
+func (o *testOwner) stageJoin() protocol.MemberID {
+	return o.writer.StageJoin(roster.Record{Member: protocol.Member{Identity: "alice"}, RequestID: "join"})
+}
+
+func TestNextOwnerDeliversTheWaitingEventsInOrderWithTheSameID(t *testing.T) {
+	target := newStore()
+	first := claimRoom(target, errors.New("status 503"))
+	first.writer.StageLeave(first.stageJoin(), protocol.LeaveRequested)
+	target.Loop.RunFor(time.Second)
+	first.Close()
+	second := claimRoom(target, nil)
+	target.Loop.RunFor(time.Second)
+	var actual []outbox.EventKind
+	for _, event := range second.attempts {
+		actual = append(actual, event.Kind)
+	}
+	expected := []outbox.EventKind{outbox.EventRoomStarted, outbox.EventMemberJoined, outbox.EventMemberLeft, outbox.EventRoomEnded}
+	if !slices.Equal(actual, expected) {
+		t.Fatalf("expected %v, actual %v", expected, actual)
+	}
+	for _, attempt := range first.attempts {
+		if attempt.ID != second.attempts[0].ID {
+			t.Errorf("the first owner attempted %+v, expected only the ID %s", attempt, second.attempts[0].ID)
+		}
+	}
+}
+
+func TestNextOwnerRepeatsNoEventWhoseDeliveryIsStored(t *testing.T) {
+	target := newStore()
+	first := claimRoom(target, nil)
+	first.stageJoin()
+	target.Loop.RunFor(10 * time.Second)
+	first.Close()
+	if second := claimRoom(target, nil); first.counters.Delivered != 2 || !second.IsEmpty() {
+		t.Errorf("expected 2 deliveries and an empty outbox, actual %d and IsEmpty %t", first.counters.Delivered, second.IsEmpty())
+	}
+}
+
+func TestEventsAreDroppedOnlyAfterTheRetryPeriod(t *testing.T) {
+	target := newStore()
+	owner := claimRoom(target, errors.New("status 503"))
+	owner.stageJoin()
+	target.Loop.RunFor(5 * time.Minute)
+	if owner.counters.Dropped != 0 {
+		t.Errorf("within 5 minutes: expected no dropped event, actual %d", owner.counters.Dropped)
+	}
+	target.Loop.RunFor(time.Minute)
+	if owner.counters.Dropped != 2 {
+		t.Errorf("after 6 minutes: expected 2 dropped events, actual %d", owner.counters.Dropped)
+	}
+}
