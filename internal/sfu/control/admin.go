@@ -207,7 +207,7 @@ func (m *member) queryStats(done func(wire.MemberStats)) {
 		return
 	}
 	stats.IsMediaConnected = m.getSession().IsPathAlive()
-	m.room.node.workers.queryStats(session.NewKey(m.room.key, &m.state), func(media forwarder.ParticipantStats) {
+	m.room.node.workers.QueryStats(session.NewKey(m.room.key, &m.state), func(media forwarder.ParticipantStats) {
 		stats.Media = media
 		done(stats)
 	})

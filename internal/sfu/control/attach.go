@@ -71,7 +71,7 @@ func (r *room) admitMember(identity string) *protocol.Error {
 	if r.reservation.refusal != nil {
 		return r.reservation.refusal
 	}
-	resources := n.workers.getResources()
+	resources := n.getResources()
 	isReserved := r.participantCount < r.reservedCount && n.participantCount < resources.MaxParticipants
 	if isReserved || r.writer.Staged.FindIdentity(identity) != 0 {
 		return nil

@@ -48,7 +48,7 @@ func (n *Node) closeRoomAfter(delay time.Duration, key mediaplane.RoomKey) {
 	state := &n.dismissals
 	state.closing = append(state.closing, key)
 	n.loop.RunAfter(delay, func() {
-		n.workers.sendCommand(mediaplane.CloseRoom{Room: key})
+		n.workers.SendCommand(mediaplane.CloseRoom{Room: key})
 		state.closing = slices.DeleteFunc(state.closing, func(other mediaplane.RoomKey) bool { return other == key })
 	})
 }

@@ -122,9 +122,9 @@ func (n *Node) HandleDisconnect(address string) {
 func (n *Node) HandleEvent(event mediaplane.Event) {
 	switch event := event.(type) {
 	case mediaplane.ProbeReply:
-		n.workers.handleProbeReply(event)
+		n.handleProbeReply(event)
 	case mediaplane.SessionStats:
-		n.workers.handleStats(event)
+		n.workers.HandleStats(event)
 	case mediaplane.PathChanged:
 		if m := n.getSessionMember(event.Key); m != nil {
 			m.handlePathChange(event)

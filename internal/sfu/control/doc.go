@@ -8,7 +8,7 @@
 //   - As a standby, it has a standbyRoom for each replica and an ownerWatch for each owner.
 //     The watch decides on a takeover, and standbyRoom.promote turns the replica into a room.
 //   - For gateways, a lookup finds or claims a room.
-//   - The workerPool assigns sessions to media workers, and the peerSet chooses standbys.
+//   - A scheduler.Pool assigns sessions to media workers, and the peerSet chooses standbys.
 //
 // docs/failover.md and docs/placement.md state the rules.
 package control

@@ -43,14 +43,14 @@ func (d *drain) advancePlan() {
 		return
 	}
 	var overloaded []*standbyLink
-	isReplacing := len(n.restarts.sessions) > 0
+	isReplacing := n.restarts.GetCount() > 0
 	for _, r := range n.rooms.ListValues() {
 		switch link := r.getMoveTarget(); {
 		case link == nil || r.move != nil:
 		case link.retirementTime != 0:
 			isReplacing = true
 		// A replacement restarts ICE up to twice for each client.
-		case age+2*time.Duration(len(link.paths))*n.restarts.getSpacing() > replacementPeriod:
+		case age+2*time.Duration(len(link.paths))*n.restarts.GetSpacing() > replacementPeriod:
 		case link.rank == 0 && link.findBetterDestination() != nil:
 			overloaded = append(overloaded, link)
 		}
@@ -72,8 +72,8 @@ func (d *drain) advancePlan() {
 // replaceStandbys replaces the most loaded of links, as far as the restart queue allows.
 func (d *drain) replaceStandbys(links []*standbyLink) {
 	n := d.node
-	restartBudget := int(maintenanceInterval / n.restarts.getSpacing())
-	if len(n.restarts.sessions) > 2*restartBudget {
+	restartBudget := int(maintenanceInterval / n.restarts.GetSpacing())
+	if n.restarts.GetCount() > 2*restartBudget {
 		return
 	}
 	slices.SortStableFunc(links, func(a, b *standbyLink) int {

@@ -101,7 +101,7 @@ func (n *Node) handleHeartbeat(address string, heartbeat *wire.Heartbeat) {
 			reply.BrokenLinkID = heartbeat.LinkID
 		}
 	}
-	n.workers.runIfResponsive(address, func() {
+	n.workers.RunIfResponsive(address, func() {
 		reply.Load, reply.SlotDelay = n.getLoad(), n.getSlotDelay(address)
 		reply.Store = n.store.GetStatus()
 		if link := n.gateways.Get(address); link != nil {

@@ -36,7 +36,7 @@ func (n *Node) handleQuery(address, name string) {
 	if owner.Address == "" {
 		owner = n.lookups.GetPendingGrant(name)
 	}
-	if !n.workers.isHung() {
+	if !n.workers.IsHung(suspicionTimeout) {
 		n.send(address, &wire.Envelope{Holding: &wire.Holding{Room: name, Owner: owner}})
 	}
 }
@@ -46,7 +46,7 @@ func (n *Node) renewIfPartitioned() {
 		Incarnation: n.self.Incarnation,
 		SeesPartition: n.findGatewayLoss() != 0 &&
 			slices.ContainsFunc(n.monitor.ListPeers(), func(peer *liveness.Peer) bool { return peer.IsDown(standbyTimeout) }),
-		IsServing: n.rooms.GetCount() > 0 && n.hasGateway() && !n.hasNoClusterInput() && !n.workers.isHung(),
+		IsServing: n.rooms.GetCount() > 0 && n.hasGateway() && !n.hasNoClusterInput() && !n.workers.IsHung(suspicionTimeout),
 	})
 }
 

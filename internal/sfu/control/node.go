@@ -3,7 +3,6 @@ package control
 import (
 	"log/slog"
 	"math/rand/v2"
-	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/generation"
 	"github.com/curvato/steadycall/internal/cluster/liveness"
@@ -22,6 +21,8 @@ import (
 	"github.com/curvato/steadycall/internal/sfu/lookup"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/sfu/outbox"
+	"github.com/curvato/steadycall/internal/sfu/scheduler"
+	"github.com/curvato/steadycall/internal/sfu/session"
 )
 
 // Config configures a Node.
@@ -60,7 +61,7 @@ type Config struct {
 
 // maintenanceInterval paces the work that no event triggers: load measurement,
 // the choice of peers, standby health and drains.
-const maintenanceInterval = 200 * time.Millisecond
+const maintenanceInterval = scheduler.MeasurementInterval
 
 // Node is the control plane of one process. All its methods run on Config.Loop.
 type Node struct {
@@ -75,11 +76,11 @@ type Node struct {
 	clock       *storeclock.Reader
 	registry    *registry.View
 	retirements *registry.Retirements
-	workers     *workerPool
+	workers     *scheduler.Pool
 	peers       *peerSet
-	restarts    *restartQueue
-	starts      *startQueue
-	startMeter  startMeter
+	restarts    *scheduler.RestartQueue[*session.Session]
+	starts      *scheduler.StartQueue[*member]
+	bursts      scheduler.BurstMeter
 	// inboundSilence watches all datagrams, and outboundSilence only those that acknowledge the node's own.
 	inboundSilence, outboundSilence silenceDetector
 	mediaFault                      mediaFault
@@ -124,10 +125,6 @@ type Node struct {
 	// overloadTime is since when the participants have exceeded the capacity, or 0.
 	overloadTime eventloop.Time
 	takeovers    takeoverLog
-	// takeoverTime is that of the latest unplanned takeover.
-	takeoverTime eventloop.Time
-	// inheritedCount counts the members of that takeover and of those just before it.
-	inheritedCount int
 	// handshakeTime is when a session last completed its handshake with this node.
 	handshakeTime eventloop.Time
 	// unreliableUntil ends the unreliablePeriod after this node last lost a room unplanned.
@@ -155,9 +152,8 @@ func New(config Config) *Node {
 	n.inboundSilence = silenceDetector{node: n}
 	n.outboundSilence = silenceDetector{node: n}
 	n.pathComparison = pathComparison{node: n}
-	n.restarts, n.starts = newRestartQueue(n), newStartQueue(n)
 	n.replays = newReplayQueue(n.loop)
-	n.workers = newWorkerPool(n)
+	n.startScheduler()
 	n.peers = &peerSet{node: n, assignedCounts: [wire.MaxStandbys]map[string]int{{}, {}}, cutOffExpiryTimes: map[string]eventloop.Time{}}
 	n.retirements = registry.NewRetirements(n.loop, n.store, n.handleRetirement)
 	n.registry = registry.WatchCell(n.store, n.logger, config.Address, n.handleRegistryChange)
@@ -168,7 +164,7 @@ func New(config Config) *Node {
 
 func (n *Node) runMaintenance() {
 	n.maintenanceTimer.SetAt(n.loop.Now().Add(maintenanceInterval / 2).RoundUp(maintenanceInterval))
-	n.workers.measureLoad()
+	n.workers.MeasureLoad(n.getOccupancy())
 	n.peers.updateWatches()
 	n.checkGateways()
 	n.storePath.checkIsolation()

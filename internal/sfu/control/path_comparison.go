@@ -67,7 +67,7 @@ func (c *pathComparison) advance() {
 	}
 	if c.isSuspected {
 		c.measureStandbyPaths()
-	} else if n.workers.lostCount > max(minSuspiciousLoss*n.workers.reportedCount, minLostCount) || n.areMostClientsLossy() {
+	} else if n.workers.GetUsage().LostCount > max(minSuspiciousLoss*n.workers.GetUsage().ReportedCount, minLostCount) || n.areMostClientsLossy() {
 		c.measureOwnedPaths()
 	}
 	if len(c.samples) > 0 {
@@ -78,7 +78,7 @@ func (c *pathComparison) advance() {
 }
 
 func (n *Node) mayLoseMediaToLoad() bool {
-	return n.monitor.IsStalling() || n.isSaturated() || n.workers.cpuDemand > maxComparedDemand
+	return n.monitor.IsStalling() || n.isSaturated() || n.workers.GetUsage().CPUDemand > maxComparedDemand
 }
 
 func isLossy(replica *mediaplane.Replica) bool {
@@ -170,7 +170,7 @@ func (c *pathComparison) measureStandbyPaths() {
 func (c *pathComparison) addSample(room mediaplane.RoomKey, state *wire.MemberState) *pathSample {
 	sample := &pathSample{key: session.NewKey(room, state), identity: state.Record.Identity, lostCount: -1}
 	c.samples = append(c.samples, sample)
-	c.node.workers.sendCommand(mediaplane.MeasurePath{Key: sample.key})
+	c.node.workers.SendCommand(mediaplane.MeasurePath{Key: sample.key})
 	return sample
 }
 

@@ -129,7 +129,7 @@ func (s *peerSet) chooseDestination(getScore func(*liveness.Peer) float64) (best
 func (s *peerSet) rebalance() {
 	n := s.node
 	best := s.chooseStandby(s.listSuccessors(), nil)
-	if best == nil || len(n.restarts.sessions) > 0 || n.hasRecentTakeover() || n.monitor.IsStalling() || n.monitor.GetPeer(best.Address).Load.IsDegraded() {
+	if best == nil || n.restarts.GetCount() > 0 || n.hasRecentTakeover() || n.monitor.IsStalling() || n.monitor.GetPeer(best.Address).Load.IsDegraded() {
 		return
 	}
 	getScore := func(address, zone string, addedCount int) float64 {

@@ -103,7 +103,7 @@ func (n *Node) relocateRooms() {
 			r.advanceRelocation()
 		}
 	}
-	remainingCount, resources := n.participantCount-n.countRelocatingParticipants(), n.workers.getResources()
+	remainingCount, resources := n.participantCount-n.countRelocatingParticipants(), n.getResources()
 	capacity := resources.GetRoomCapacity().Count
 	if n.participantCount <= capacity {
 		n.overloadTime = 0

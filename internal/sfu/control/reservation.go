@@ -24,7 +24,7 @@ type reservationCheck struct {
 
 // admitRoom returns the participant count to reserve for a new room with sizeHint, and the refusal if the node lacks that capacity.
 func (n *Node) admitRoom(sizeHint int) (expectedCount int, refusal *protocol.Error) {
-	capacity := n.workers.getResources().GetRoomCapacity()
+	capacity := n.getResources().GetRoomCapacity()
 	expectedCount = placement.GetExpectedSize(sizeHint, capacity.Count)
 	if n.mediaFault.isOutOfService {
 		capacity = placement.Capacity{Resource: "faulty media path"}
@@ -88,5 +88,5 @@ func (r *room) admitBesideReservation(count int) *protocol.Error {
 	n := r.node
 	load := n.getLoad()
 	load.InheritedCount -= n.peers.estimateUnreplicatedShare(0)
-	return n.workers.getResources().GetMemberCapacity().Admit(load, count)
+	return n.getResources().GetMemberCapacity().Admit(load, count)
 }

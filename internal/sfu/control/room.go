@@ -174,7 +174,7 @@ func (r *room) updateCounts() {
 	}
 	n.replicatedCount += replicatedCount - r.replicatedCount
 	r.replicatedCount = replicatedCount
-	n.workers.setExpectedCount(r.key, r.expectedCount)
+	n.workers.SetExpectedCount(r.key, r.expectedCount)
 	if r.isHinted {
 		n.hintedCount += reservedCount - participantCount - r.hintedCount
 		r.hintedCount = reservedCount - participantCount
@@ -288,7 +288,7 @@ func (r *room) announceOwnership() { r.node.sendToGateways(r.newLocationEnvelope
 func (r *room) sendLocation(address string) { r.node.send(address, r.newLocationEnvelope()) }
 
 func (r *room) sendCommand(command mediaplane.Command) {
-	r.node.workers.sendCommand(command)
+	r.node.workers.SendCommand(command)
 }
 
 func (r *room) allocateSerial() uint64 {

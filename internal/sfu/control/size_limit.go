@@ -35,7 +35,7 @@ type sizeSuspicion struct {
 // hasSizeSuspicion reports whether the node has had one within faultLifetime, and no large packet since.
 func (n *Node) hasSizeSuspicion() bool {
 	for direction := range forwarder.DirectionCount {
-		if last := n.sizeSuspicion.lastTimes[direction]; last > n.workers.getLargePacketTime(direction) && n.loop.Now().Sub(last) < faultLifetime {
+		if last := n.sizeSuspicion.lastTimes[direction]; last > n.workers.GetLargePacketTime(direction) && n.loop.Now().Sub(last) < faultLifetime {
 			return true
 		}
 	}
@@ -57,7 +57,7 @@ func (n *Node) checkSizeLimits() {
 		var rooms []*room
 		var isNodeAffected bool
 		switch {
-		case now.Sub(n.workers.getLargePacketTime(direction)) < largePacketTimeout:
+		case now.Sub(n.workers.GetLargePacketTime(direction)) < largePacketTimeout:
 			if fault.hasSizeLimit && fault.direction == direction {
 				n.endMediaFault()
 			}
@@ -171,11 +171,4 @@ func getSite(address netip.Addr) (site netip.Prefix, isPublic bool) {
 	address = address.Unmap()
 	site, _ = address.Prefix(min(address.BitLen(), ipv6SiteBits)) // Fails only for a length beyond the address's.
 	return site, address.IsGlobalUnicast() && !address.IsPrivate()
-}
-
-func (p *workerPool) getLargePacketTime(direction forwarder.Direction) (latest eventloop.Time) {
-	for index := range p.replies {
-		latest = max(latest, p.replies[index].LargePacketTimes[direction])
-	}
-	return latest
 }

@@ -149,7 +149,7 @@ func (s *standbyRoom) applyReplication(message *wire.Replication) {
 	} else {
 		s.setInheritedCount(s.reservedCount)
 	}
-	s.node.workers.setExpectedCount(s.key, s.reservedCount)
+	s.node.workers.SetExpectedCount(s.key, s.reservedCount)
 	if message.IsSnapshot {
 		s.resetToSnapshot(message, ownerVersion)
 	}
@@ -258,5 +258,5 @@ func (s *standbyRoom) close() {
 }
 
 func (s *standbyRoom) sendCommand(command mediaplane.Command) {
-	s.node.workers.sendCommand(command)
+	s.node.workers.SendCommand(command)
 }

@@ -91,10 +91,10 @@ func (n *Node) GetStatus() Status {
 	status := Status{
 		GenerationWait: n.store.DescribeWait(),
 		IsReady:        n.isRegistered() && n.drain == nil && !n.storePath.isIsolated && !n.isUnserved() && !n.mediaFault.isOutOfService,
-		IsDraining:     n.drain != nil, ParticipantCount: n.participantCount, Load: n.getLoad(), CPUUtilization: n.workers.utilization,
+		IsDraining:     n.drain != nil, ParticipantCount: n.participantCount, Load: n.getLoad(), CPUUtilization: n.workers.GetUsage().Utilization,
 		TakeoverCount: n.takeovers.takeoverCount, HandoverCount: n.takeovers.handoverCount,
 		RefusalCount: n.refusalCount, RejoinCount: n.rejoinCount, EventCounters: n.eventCounters,
-		RecentTakeovers: slices.Clone(n.takeovers.recent), Workers: slices.Clone(n.workers.replies),
+		RecentTakeovers: slices.Clone(n.takeovers.recent), Workers: n.workers.ListReplies(),
 	}
 	for _, room := range n.rooms.ListValues() {
 		roomStatus := RoomStatus{

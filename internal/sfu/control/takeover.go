@@ -44,12 +44,8 @@ func (s *standbyRoom) promote(isPlanned bool) {
 	r.takeoverTime, r.isFromDrain = now, isPlanned && s.isOwnerDraining
 	r.sessionConfig.Takeover = session.Takeover{Time: now, IsDrain: r.isFromDrain}
 	if !isPlanned {
-		if !n.hasRecentTakeover() {
-			n.inheritedCount = 0
-		}
-		r.previousOwner, n.takeoverTime = s.owner.Address, now
-		r.sessionConfig.Takeover.FailureTime = s.watch.peer.AnsweredTime
-		n.inheritedCount += s.members.GetCount()
+		r.previousOwner, r.sessionConfig.Takeover.FailureTime = s.owner.Address, s.watch.peer.AnsweredTime
+		n.bursts.RecordTakeover(now, s.members.GetCount())
 	}
 	for _, state := range s.members.ListValues() {
 		m := r.newMember()
@@ -58,6 +54,7 @@ func (s *standbyRoom) promote(isPlanned bool) {
 		m.negotiator.Inherit(s.owner.Epoch)
 	}
 	r.inheritDataStatus(s)
+	n.handleSurge()
 	r.sendCommand(mediaplane.PromoteRoom{Room: s.key})
 	r.updateBeaconProof()
 	r.awaitSenders()
@@ -125,7 +122,7 @@ func (n *Node) handlePeerReply(address string, load wire.Load) {
 		return
 	}
 	now := n.loop.Now()
-	if now.Sub(n.takeoverTime) > needlessTakeoverWindow {
+	if now.Sub(n.bursts.GetTakeoverTime()) > needlessTakeoverWindow {
 		return
 	}
 	for _, r := range n.rooms.ListValues() {

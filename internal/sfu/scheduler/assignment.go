@@ -1,4 +1,4 @@
-package control
+package scheduler
 
 import (
 	"slices"
@@ -56,15 +56,14 @@ func (l *workerLoad) getScore(isStandby bool) float64 {
 	return (float64(l.ownedCount)+standbyWeight*float64(l.standbyCount))/placement.DefaultParticipantsPerWorker + l.cpuDemand
 }
 
-// sendCommand sends a command to the workers that hold its room or session, and assigns those that are new.
-func (p *workerPool) sendCommand(command mediaplane.Command) {
+// SendCommand sends a command to the workers that hold its room or session, and assigns those that are new.
+func (p *Pool) SendCommand(command mediaplane.Command) {
 	switch command := command.(type) {
 	case mediaplane.OpenRoom:
 		t := &assignedRoom{key: command.Room, isStandby: command.IsStandby, partitionsByMember: map[protocol.MemberID]*partition{}}
 		p.rooms[t.key.Name] = append(p.rooms[t.key.Name], t)
 		p.updateRoom(t.key, func(t *assignedRoom) { p.addPartition(t, p.chooseFirstWorker(t)) })
 	case mediaplane.PromoteRoom:
-		p.node.handleSurge()
 		p.updateRoom(command.Room, func(t *assignedRoom) { t.isStandby = false })
 		p.sendToPartitions(command.Room, command)
 	case mediaplane.SetProof:
@@ -93,14 +92,14 @@ func (p *workerPool) sendCommand(command mediaplane.Command) {
 	}
 }
 
-// setExpectedCount reserves a worker for the members that a new room still expects.
-func (p *workerPool) setExpectedCount(key mediaplane.RoomKey, expectedCount int) {
+// SetExpectedCount reserves a worker for the members that a new room still expects.
+func (p *Pool) SetExpectedCount(key mediaplane.RoomKey, expectedCount int) {
 	if t := p.findRoom(key); t != nil && t.expectedCount != expectedCount {
 		p.updateRoom(key, func(t *assignedRoom) { t.expectedCount = expectedCount })
 	}
 }
 
-func (p *workerPool) findRoom(key mediaplane.RoomKey) *assignedRoom {
+func (p *Pool) findRoom(key mediaplane.RoomKey) *assignedRoom {
 	for _, t := range p.rooms[key.Name] {
 		if t.key == key {
 			return t
@@ -110,7 +109,7 @@ func (p *workerPool) findRoom(key mediaplane.RoomKey) *assignedRoom {
 }
 
 // updateRoom applies update to an open room, and keeps the workers' counts in step.
-func (p *workerPool) updateRoom(key mediaplane.RoomKey, update func(*assignedRoom)) {
+func (p *Pool) updateRoom(key mediaplane.RoomKey, update func(*assignedRoom)) {
 	if t := p.findRoom(key); t != nil {
 		previous := t.listCounts()
 		update(t)
@@ -134,7 +133,7 @@ func (t *assignedRoom) listCounts() []partitionCount {
 	return counts
 }
 
-func (p *workerPool) addCounts(counts []partitionCount, sign int) {
+func (p *Pool) addCounts(counts []partitionCount, sign int) {
 	for _, added := range counts {
 		if load := &p.loads[added.workerIndex]; added.isStandby {
 			load.standbyCount += sign * added.count
@@ -145,14 +144,14 @@ func (p *workerPool) addCounts(counts []partitionCount, sign int) {
 	}
 }
 
-func (p *workerPool) removeRoom(key mediaplane.RoomKey) {
+func (p *Pool) removeRoom(key mediaplane.RoomKey) {
 	p.updateRoom(key, func(t *assignedRoom) { t.partitions = nil })
 	if p.rooms[key.Name] = slices.DeleteFunc(p.rooms[key.Name], func(t *assignedRoom) bool { return t.key == key }); len(p.rooms[key.Name]) == 0 {
 		delete(p.rooms, key.Name)
 	}
 }
 
-func (p *workerPool) assignMember(t *assignedRoom, id protocol.MemberID) {
+func (p *Pool) assignMember(t *assignedRoom, id protocol.MemberID) {
 	if t.partitionsByMember[id] != nil {
 		return
 	}
@@ -168,8 +167,8 @@ func (p *workerPool) assignMember(t *assignedRoom, id protocol.MemberID) {
 
 // chooseFirstWorker keeps owned rooms on the first few workers while those are lightly loaded,
 // since a packet costs more in a small batch. Standbys spread, so that a takeover has every core.
-func (p *workerPool) chooseFirstWorker(t *assignedRoom) int {
-	eligible := p.node.config.Workers.ListEligible(t.key.Name)
+func (p *Pool) chooseFirstWorker(t *assignedRoom) int {
+	eligible := p.config.Workers.ListEligible(t.key.Name)
 	for count := minUsedWorkers; count < len(eligible) && !t.isStandby; count++ {
 		index := p.findLeastLoaded(t, eligible[:count])
 		if load := &p.loads[index]; max(load.ownedCount, load.ownedRoomCount*plannedRoomSize) < lightSessionCount && load.cpuDemand < lightCPUDemand {
@@ -180,7 +179,7 @@ func (p *workerPool) chooseFirstWorker(t *assignedRoom) int {
 }
 
 // chooseWorker lets a room take one more worker for each mediaplane.PartitionSize sessions.
-func (p *workerPool) chooseWorker(t *assignedRoom, id protocol.MemberID) int {
+func (p *Pool) chooseWorker(t *assignedRoom, id protocol.MemberID) int {
 	// Overlapping terms of a room share ICE credentials and the client's address, so one worker must tell them apart.
 	for _, other := range p.rooms[t.key.Name] {
 		if part := other.partitionsByMember[id]; part != nil {
@@ -189,13 +188,13 @@ func (p *workerPool) chooseWorker(t *assignedRoom, id protocol.MemberID) int {
 	}
 	candidates := t.listWorkers()
 	if len(t.partitionsByMember) >= len(candidates)*mediaplane.PartitionSize {
-		candidates = append(candidates, p.node.config.Workers.ListEligible(t.key.Name)...)
+		candidates = append(candidates, p.config.Workers.ListEligible(t.key.Name)...)
 	}
 	return p.findLeastLoaded(t, candidates)
 }
 
 // findLeastLoaded returns the first of the workers with the lowest score.
-func (p *workerPool) findLeastLoaded(t *assignedRoom, workerIndexes []int) int {
+func (p *Pool) findLeastLoaded(t *assignedRoom, workerIndexes []int) int {
 	best := workerIndexes[0]
 	for _, index := range workerIndexes[1:] {
 		if p.loads[index].getScore(t.isStandby) < p.loads[best].getScore(t.isStandby) {
@@ -205,9 +204,9 @@ func (p *workerPool) findLeastLoaded(t *assignedRoom, workerIndexes []int) int {
 	return best
 }
 
-func (p *workerPool) addPartition(t *assignedRoom, workerIndex int) {
+func (p *Pool) addPartition(t *assignedRoom, workerIndex int) {
 	t.partitions = append(t.partitions, &partition{workerIndex: workerIndex})
-	p.node.config.Workers.Send(workerIndex, mediaplane.OpenRoom{Room: t.key, IsStandby: t.isStandby})
+	p.config.Workers.Send(workerIndex, mediaplane.OpenRoom{Room: t.key, IsStandby: t.isStandby})
 	if len(t.partitions) > 1 {
 		p.sendToPartitions(t.key, mediaplane.SpreadRoom{Room: t.key, WorkerIndexes: t.listWorkers()})
 	}
@@ -228,16 +227,16 @@ func (t *assignedRoom) listWorkers() []int {
 	return workerIndexes
 }
 
-func (p *workerPool) sendToPartitions(key mediaplane.RoomKey, command mediaplane.Command) {
+func (p *Pool) sendToPartitions(key mediaplane.RoomKey, command mediaplane.Command) {
 	if t := p.findRoom(key); t != nil {
 		for _, part := range t.partitions {
-			p.node.config.Workers.Send(part.workerIndex, command)
+			p.config.Workers.Send(part.workerIndex, command)
 		}
 	}
 }
 
-func (p *workerPool) sendToMember(key mediaplane.SessionKey, command mediaplane.Command) {
+func (p *Pool) sendToMember(key mediaplane.SessionKey, command mediaplane.Command) {
 	if t := p.findRoom(key.Room); t != nil && t.partitionsByMember[key.MemberID] != nil {
-		p.node.config.Workers.Send(t.partitionsByMember[key.MemberID].workerIndex, command)
+		p.config.Workers.Send(t.partitionsByMember[key.MemberID].workerIndex, command)
 	}
 }

@@ -1,0 +1,82 @@
+package control
+
+import (
+	"slices"
+
+	"github.com/curvato/steadycall/internal/cluster/placement"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+	"github.com/curvato/steadycall/internal/sfu/scheduler"
+	"github.com/curvato/steadycall/internal/sfu/session"
+)
+
+func (n *Node) startScheduler() {
+	n.workers = scheduler.NewPool(scheduler.Config{
+		Loop: n.loop, Workers: n.config.Workers, GetRunningTime: n.monitor.GetRunningTime,
+		MaxParticipants: n.config.MaxParticipants, EgressLimit: n.config.EgressLimit,
+	})
+	n.restarts = scheduler.NewRestartQueue(n.loop, n.config.Workers.GetCount(), (*session.Session).RestartIfNeeded)
+	n.starts = scheduler.NewStartQueue(n.workers, scheduler.StartHandlers[*member]{
+		NeedsSession: (*member).needsFirstSession, StartSession: (*member).startSession, HandleBacklog: n.handleSurge,
+	})
+}
+
+// needsFirstSession is false for a detached member, which is queued again when it attaches.
+func (m *member) needsFirstSession() bool {
+	return !m.room.isClosed && m.room.members.Get(m.state.Record.ID) == m && m.attachment != nil && m.getSession() == nil
+}
+
+func (n *Node) handleSurge() {
+	if n.config.HandleSurge != nil {
+		n.config.HandleSurge()
+	}
+}
+
+func (n *Node) handleProbeReply(reply mediaplane.ProbeReply) {
+	if result, isComplete := n.workers.HandleProbeReply(reply); isComplete {
+		n.monitor.RecordStall(result.Delay)
+		n.inboundSilence.handleCounts(result.ReceivedCount, 0)
+		n.outboundSilence.handleCounts(result.AcknowledgementCount, result.SentMediaCount)
+		n.workers.FinishProbe(n.getOccupancy())
+	}
+}
+
+func (n *Node) getOccupancy() scheduler.Occupancy {
+	return scheduler.Occupancy{ParticipantCount: n.participantCount, ReservedCount: n.reservedCount}
+}
+
+func (n *Node) getResources() placement.Resources { return n.workers.GetResources(n.reservedCount) }
+
+func (n *Node) hasRecentTakeover() bool { return n.bursts.HasRecentTakeover(n.loop.Now()) }
+
+// isSaturated reports whether the node's sessions may be what keeps delaying its control loop or a worker.
+func (n *Node) isSaturated() bool {
+	return n.participantCount > scheduler.BacklogThreshold && n.monitor.HasRepeatedStalls()
+}
+
+// isRecovering reports whether a burst may delay the node's replies, so that its standbys must use the longer timeout.
+// That includes a takeover that it is preparing: afterwards the report would wait behind the work that it announces.
+func (n *Node) isRecovering() bool {
+	return n.restarts.GetCount() > scheduler.BacklogThreshold || n.bursts.HasBurst(n.loop.Now()) ||
+		slices.ContainsFunc(n.ownerWatches.ListValues(), func(w *ownerWatch) bool {
+			return w.reservedCount > scheduler.BacklogThreshold && w.peer.IsDown(suspicionTimeout/2)
+		})
+}
+
+func (n *Node) getLoad() wire.Load {
+	load := wire.Load{
+		ParticipantCount: n.participantCount, ReservedCount: n.reservedCount, GrowthCount: n.hintedCount + n.growth.GetCount(n.loop.Now()),
+		Capacity:   n.getResources().GetRoomCapacity().Count,
+		IsDraining: n.drain != nil, IsStalling: n.monitor.IsStalling(), IsMediaSilent: n.isMediaSilent(),
+		HasMediaFault: n.hasMediaFault(), HasSizeSuspicion: n.hasSizeSuspicion(),
+		IsUnreliable: n.hasMediaFault() || n.loop.Now() < n.unreliableUntil || n.monitor.HasRepeatedStalls(), LongestStallMillis: int(n.monitor.GetLongestStall().Milliseconds()),
+		IsRecovering: n.isRecovering(), HasGateway: n.monitor.GetRunningTime().Sub(n.gatewayLossTime) > 2*maintenanceInterval,
+		AcknowledgementAge: n.getAcknowledgementAge(),
+	}
+	n.storePath.reportLoad(&load)
+	for _, watch := range n.ownerWatches.ListValues() {
+		load.InheritedCount = max(load.InheritedCount, watch.reservedCount)
+	}
+	load.InheritedCount += n.peers.estimateUnreplicatedShare(0)
+	return load
+}
