@@ -7,6 +7,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/sfu/detector"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -46,7 +47,7 @@ func (r *room) checkStandbys() {
 	}
 	r.sendCopiesToAppointed()
 	// A node that hears nobody must not revoke the grant that is about to replace it.
-	hasNoClusterInput := len(r.standbys) > 0 && r.node.hasNoClusterInput()
+	hasNoClusterInput := len(r.standbys) > 0 && r.node.cluster.HasNoInput()
 	if len(kept) == wire.MaxStandbys || hasNoClusterInput || r.writer == nil || r.appointed != nil {
 		return
 	}
@@ -76,7 +77,7 @@ func (r *room) mustDropStandby() bool {
 	return !r.node.store.hasRecentlyFailed() && slices.ContainsFunc(r.writer.GetHeader().ListStandbys(), func(grant roster.Grant) bool {
 		link := r.node.getStandbyLink(r.key.Name, grant.Epoch)
 		return link == nil || link.isDeclined ||
-			link.hasFailed() && (len(r.enforcement.requests) > 0 || link.peer.GetDelay() >= grantLifetime)
+			link.hasFailed() && (len(r.enforcement.requests) > 0 || link.peer.GetDelay() >= detector.GrantLifetime)
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/placement"
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/sfu/detector"
 )
 
 // moveExcessRoom starts to move one room of a node whose rooms have outgrown the guess that placed them.
@@ -12,7 +13,7 @@ import (
 func (n *Node) moveExcessRoom() {
 	var peerLoads []wire.Load
 	for _, candidate := range n.peers.candidates {
-		if peer := n.monitor.GetPeer(candidate.Address); peer.IsUp(standbyTimeout) && !peer.Load.IsDraining && !peer.Load.IsDegraded() {
+		if peer := n.monitor.GetPeer(candidate.Address); peer.IsUp(detector.StandbyTimeout) && !peer.Load.IsDraining && !peer.Load.IsDegraded() {
 			peerLoads = append(peerLoads, peer.Load)
 		}
 	}

@@ -31,8 +31,6 @@ type gatewayData struct {
 	isResumeScheduled bool
 	// waiting holds the attachments that may have a message to receive, in the order of their turns.
 	waiting []*attachment
-	// exitChecks holds, by the address of a node, this gateway's verdicts on it.
-	exitChecks map[string]exitCheck
 }
 
 // startData sets the positions from which the member's new attachment sends and receives.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/sfu/detector"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/sfu/session"
 )
@@ -101,7 +102,7 @@ func (r *room) handleOwnDrop(owner roster.Grant) {
 		return
 	}
 	r.sendLocation(owner.Address)
-	n.loop.RunAfter(maxBackoffPeriod, func() { n.handleDismissal(dismissal) })
+	n.loop.RunAfter(detector.MaxBackoffPeriod, func() { n.handleDismissal(dismissal) })
 }
 
 // listFollowedSessions returns the sessions whose clients may have followed this node's takeover.

@@ -7,11 +7,7 @@ import (
 
 // HandleEnvelope implements wire.Handler.
 func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
-	now := n.monitor.GetRunningTime()
-	if n.receiveTime != 0 && n.hasNoClusterInput() {
-		n.backoffEndTime = now.Add(min(now.Sub(n.receiveTime), maxBackoffPeriod))
-	}
-	n.receiveTime = now
+	n.cluster.RecordInput()
 	n.recordInput(address)
 	switch {
 	case envelope.Heartbeat != nil:
@@ -23,10 +19,7 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 	case envelope.WitnessRequest != nil:
 		n.monitor.HandleWitnessRequest(address, envelope.WitnessRequest)
 	case envelope.WitnessReply != nil:
-		n.recordExitVerdict(address, envelope.WitnessReply)
-		if watch := n.ownerWatches.Get(envelope.WitnessReply.Request.Address); watch != nil {
-			watch.handleVerdict(address, envelope.WitnessReply)
-		}
+		n.handleWitnessReply(address, envelope.WitnessReply)
 	case envelope.Alert != nil:
 		n.sendToGateways(envelope)
 	case envelope.StoreStatus != nil:

@@ -7,6 +7,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/sfu/detector"
 )
 
 const (
@@ -34,7 +35,7 @@ type move struct {
 func (r *room) getMoveTarget() (fallback *standbyLink) {
 	for _, link := range r.standbys {
 		switch {
-		case !link.isLive() || link.peer.Load.IsDraining || link.peer.IsDown(suspicionTimeout):
+		case !link.isLive() || link.peer.Load.IsDraining || link.peer.IsDown(detector.SuspicionTimeout):
 		case r.node.isUnserved() && (!link.peer.Load.HasGateway || link.peer.Load.IsStoreIsolated):
 		case !link.peer.Load.IsStoreIsolated && !link.peer.Load.HasMediaFault && !link.isCutOffFromClients():
 			return link

@@ -8,6 +8,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/sfu/detector"
 )
 
 const (
@@ -113,7 +114,7 @@ func (n *Node) getShareAfterDrain(peer *liveness.Peer, addedCount int) float64 {
 }
 
 func (n *Node) hasDrainingPeer() bool {
-	return slices.ContainsFunc(n.monitor.ListPeers(), func(peer *liveness.Peer) bool { return peer.Load.IsDraining && peer.IsUp(standbyTimeout) })
+	return slices.ContainsFunc(n.monitor.ListPeers(), func(peer *liveness.Peer) bool { return peer.Load.IsDraining && peer.IsUp(detector.StandbyTimeout) })
 }
 
 // countOtherDrains returns the participants that this node is about to get from draining owners other than the one at address.

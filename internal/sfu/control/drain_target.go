@@ -3,6 +3,8 @@ package control
 import (
 	"slices"
 	"time"
+
+	"github.com/curvato/steadycall/internal/sfu/detector"
 )
 
 const (
@@ -10,7 +12,7 @@ const (
 	maxPostponement = drainTimeout - abortTimeout - time.Second
 	// maxAcknowledgementAge is how recently a client must have acknowledged a packet of a drain's target.
 	// A checked path proves less, because it fails only about 3 s after a fault.
-	maxAcknowledgementAge = evidenceLifetime / 2
+	maxAcknowledgementAge = detector.EvidenceLifetime / 2
 )
 
 // isMovePostponed reports whether a draining node keeps the room, because it carries the room's media and target might not.
@@ -68,7 +70,7 @@ func (n *Node) getAcknowledgementAge() time.Duration {
 func (w *ownerWatch) checkClientsOfDrainingOwner() {
 	if w.peer.Load.IsDraining && w.node.getAcknowledgementAge() > maxAcknowledgementAge/2 {
 		for _, s := range w.rooms.ListValues() {
-			s.checkClients()
+			s.evidence.CheckClients()
 		}
 	}
 }

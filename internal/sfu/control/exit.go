@@ -8,6 +8,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/sfu/detector"
 )
 
 // exitPollInterval spaces the checks for the peers' replies to the announcement.
@@ -24,7 +25,9 @@ func (n *Node) PrepareExit(done func()) {
 
 // runAfterPeerReplies calls callback once each peer is down, or has answered a heartbeat from sendTime or later.
 func (n *Node) runAfterPeerReplies(sendTime eventloop.Time, callback func()) {
-	if slices.ContainsFunc(n.monitor.ListPeers(), func(peer *liveness.Peer) bool { return peer.AnsweredTime < sendTime && peer.IsUp(suspicionTimeout) }) {
+	if slices.ContainsFunc(n.monitor.ListPeers(), func(peer *liveness.Peer) bool {
+		return peer.AnsweredTime < sendTime && peer.IsUp(detector.SuspicionTimeout)
+	}) {
 		n.loop.RunAfter(exitPollInterval, func() { n.runAfterPeerReplies(sendTime, callback) })
 	} else {
 		callback()
@@ -49,5 +52,5 @@ func (n *Node) hasHolderExited(grant roster.Grant) bool {
 
 // isPeerLost reports whether peer is down, and its latest known process may still run.
 func (n *Node) isPeerLost(peer *liveness.Peer) bool {
-	return peer.IsDown(standbyTimeout) && !n.hasAnnouncedExit(peer.Address)
+	return peer.IsDown(detector.StandbyTimeout) && !n.hasAnnouncedExit(peer.Address)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/cleanup"
+	"github.com/curvato/steadycall/internal/sfu/detector"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -22,12 +23,6 @@ const (
 	restartPeriod        = 2 * cleanup.Interval
 	// gatewayMemory is how long a broken link is remembered, for a gateway that was only paused.
 	gatewayMemory = 10 * time.Minute
-	// More than maxUnscheduledGateways take turns, so that one heartbeat arrives every slotInterval.
-	// A longer slotInterval saves heartbeats, and delays the gateways' detection of a hang by as much.
-	maxUnscheduledGateways = 2
-	slotInterval           = 100 * time.Millisecond
-	// maxSlotPeriod keeps each gateway's heartbeats well within gatewayTimeout.
-	maxSlotPeriod = 2 * time.Second
 	// minSlotDelay lets a heartbeat that is a tick early count for its slot.
 	minSlotDelay = 75 * time.Millisecond
 )
@@ -48,6 +43,7 @@ type gatewayLink struct {
 	snapshotID  uint64
 	attachments sorted.Map[uint64, *attachment]
 	data        gatewayData
+	verdicts    detector.GatewayVerdicts
 	// The times are on the monitor's running clock.
 	receiveTime, announcementTime eventloop.Time
 }
@@ -89,6 +85,20 @@ func (n *Node) getGatewayLink(address string, linkID uint64) *gatewayLink {
 	return link
 }
 
+func (n *Node) describeGateways() []detector.Gateway {
+	gateways := make([]detector.Gateway, 0, n.gateways.GetCount())
+	for l := range n.gateways.IterateValues() {
+		gateways = append(gateways, detector.Gateway{
+			Address: l.address, IsBroken: l.isBroken, HasExited: l.hasExited, ReceiveTime: l.receiveTime, Verdicts: &l.verdicts,
+		})
+	}
+	return gateways
+}
+
+func (l *gatewayLink) isSilent() bool {
+	return detector.IsGatewaySilent(l.node.monitor.GetRunningTime(), l.receiveTime, l.node.gateways.GetCount())
+}
+
 func (n *Node) handleHeartbeat(address string, heartbeat *wire.Heartbeat) {
 	reply := &wire.HeartbeatReply{SendTime: heartbeat.SendTime, Incarnation: n.self.Incarnation}
 	if heartbeat.ExitIncarnation != 0 {
@@ -122,10 +132,10 @@ func (n *Node) getSlotDelay(address string) time.Duration {
 	}
 	links := slices.DeleteFunc(n.gateways.ListValues(), func(link *gatewayLink) bool { return link.isBroken })
 	index := slices.Index(links, gateway)
-	if index < 0 || len(links) <= maxUnscheduledGateways {
+	if index < 0 || len(links) <= detector.MaxUnscheduledGateways {
 		return 0
 	}
-	period := min(time.Duration(len(links))*slotInterval, maxSlotPeriod)
+	period := min(time.Duration(len(links))*detector.SlotInterval, detector.MaxSlotPeriod)
 	// The node's own phase spreads one gateway's heartbeats to all nodes over the period.
 	offset := period*time.Duration(index)/time.Duration(len(links)) + time.Duration(n.self.Incarnation%uint64(period))
 	return n.loop.Now().Add(minSlotDelay - offset).RoundUp(period).Add(offset).Sub(n.loop.Now())

@@ -12,6 +12,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/cleanup"
+	"github.com/curvato/steadycall/internal/sfu/detector"
 	"github.com/curvato/steadycall/internal/sfu/lookup"
 )
 
@@ -37,7 +38,7 @@ func (s *observedStore) hasRecentlyFailed() bool {
 
 // WasRecentlyLate reports whether a partition may just have healed, so that connections to other nodes are still retransmitting.
 func (s *observedStore) WasRecentlyLate() bool {
-	return s.delayTime != 0 && s.monitor.GetRunningTime().Sub(s.delayTime) < maxBackoffPeriod+lookup.QueryTimeout
+	return s.delayTime != 0 && s.monitor.GetRunningTime().Sub(s.delayTime) < detector.MaxBackoffPeriod+lookup.QueryTimeout
 }
 
 func (s *observedStore) Execute(transaction store.Transaction, done func(store.Result, error)) {
@@ -49,7 +50,7 @@ func (s *observedStore) Execute(transaction store.Transaction, done func(store.R
 			s.outageDuration += now.Sub(cmp.Or(s.resultTime, requestTime))
 		}
 		s.resultTime = now
-		if err != nil || now.Sub(requestTime) > maxProofDelay {
+		if err != nil || now.Sub(requestTime) > detector.MaxProofDelay {
 			s.delayTime = now
 		}
 		done(result, err)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/placement"
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/sfu/detector"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/sfu/scheduler"
 	"github.com/curvato/steadycall/internal/sfu/session"
@@ -59,7 +60,7 @@ func (n *Node) isSaturated() bool {
 func (n *Node) isRecovering() bool {
 	return n.restarts.GetCount() > scheduler.BacklogThreshold || n.bursts.HasBurst(n.loop.Now()) ||
 		slices.ContainsFunc(n.ownerWatches.ListValues(), func(w *ownerWatch) bool {
-			return w.reservedCount > scheduler.BacklogThreshold && w.peer.IsDown(suspicionTimeout/2)
+			return w.reservedCount > scheduler.BacklogThreshold && w.peer.IsDown(detector.SuspicionTimeout/2)
 		})
 }
 

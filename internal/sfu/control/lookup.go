@@ -8,6 +8,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/sfu/cleanup"
+	"github.com/curvato/steadycall/internal/sfu/detector"
 	"github.com/curvato/steadycall/internal/sfu/lookup"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/protocol"
@@ -36,7 +37,7 @@ func (n *Node) handleQuery(address, name string) {
 	if owner.Address == "" {
 		owner = n.lookups.GetPendingGrant(name)
 	}
-	if !n.workers.IsHung(suspicionTimeout) {
+	if !n.workers.IsHung(detector.SuspicionTimeout) {
 		n.send(address, &wire.Envelope{Holding: &wire.Holding{Room: name, Owner: owner}})
 	}
 }
@@ -44,9 +45,9 @@ func (n *Node) handleQuery(address, name string) {
 func (n *Node) renewIfPartitioned() {
 	n.renewer.Advance(n.monitor.GetRunningTime(), lookup.NodeState{
 		Incarnation: n.self.Incarnation,
-		SeesPartition: n.findGatewayLoss() != 0 &&
-			slices.ContainsFunc(n.monitor.ListPeers(), func(peer *liveness.Peer) bool { return peer.IsDown(standbyTimeout) }),
-		IsServing: n.rooms.GetCount() > 0 && n.hasGateway() && !n.hasNoClusterInput() && !n.workers.IsHung(suspicionTimeout),
+		SeesPartition: n.cluster.FindGatewayLoss() != 0 &&
+			slices.ContainsFunc(n.monitor.ListPeers(), func(peer *liveness.Peer) bool { return peer.IsDown(detector.StandbyTimeout) }),
+		IsServing: n.rooms.GetCount() > 0 && n.hasGateway() && !n.cluster.HasNoInput() && !n.workers.IsHung(detector.SuspicionTimeout),
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/media/forwarder"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/sfu/detector"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -102,7 +103,7 @@ func (n *Node) areMostPeersHealthy() bool {
 	healthyCount, faultyCount := 0, 0
 	for _, peer := range n.monitor.ListPeers() {
 		switch {
-		case !peer.IsUp(grantLifetime) || peer.Load.IsDraining:
+		case !peer.IsUp(detector.GrantLifetime) || peer.Load.IsDraining:
 		case peer.Load.HasMediaFault:
 			faultyCount++
 		default:

@@ -18,6 +18,7 @@ import (
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/cleanup"
 	"github.com/curvato/steadycall/internal/sfu/datalog"
+	"github.com/curvato/steadycall/internal/sfu/detector"
 	"github.com/curvato/steadycall/internal/sfu/lookup"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/sfu/outbox"
@@ -77,6 +78,7 @@ type Node struct {
 	registry    *registry.View
 	retirements *registry.Retirements
 	workers     *scheduler.Pool
+	cluster     *detector.Cluster
 	peers       *peerSet
 	restarts    *scheduler.RestartQueue[*session.Session]
 	starts      *scheduler.StartQueue[*member]
@@ -105,14 +107,8 @@ type Node struct {
 	growth                                                        placement.GrowthForecast
 
 	maintenanceTimer *eventloop.Timer
-	// receiveTime is that of the latest message from any process, on the monitor's running clock.
-	receiveTime eventloop.Time
-	// inputTime is the same on the loop's clock, and gatewayInputTime that of the latest message from a gateway.
+	// inputTime is that of the latest message from any process, and gatewayInputTime that of the latest from a gateway.
 	inputTime, gatewayInputTime eventloop.Time
-	// backoffEndTime is until when, on that clock, a peer may seem silent because this node was cut off.
-	backoffEndTime eventloop.Time
-	// clientSilenceTime is when a gateway last reported that the clients of an owner for which this node stands by have no media.
-	clientSilenceTime eventloop.Time
 	// gatewayLossTime is when no gateway last reached this node, and servedTime when it was
 	// last not alone in that. Both are on the monitor's running clock.
 	gatewayLossTime, servedTime eventloop.Time
@@ -157,6 +153,10 @@ func New(config Config) *Node {
 	n.peers = &peerSet{node: n, assignedCounts: [wire.MaxStandbys]map[string]int{{}, {}}, cutOffExpiryTimes: map[string]eventloop.Time{}}
 	n.retirements = registry.NewRetirements(n.loop, n.store, n.handleRetirement)
 	n.registry = registry.WatchCell(n.store, n.logger, config.Address, n.handleRegistryChange)
+	n.cluster = &detector.Cluster{
+		Loop: n.loop, Monitor: n.monitor, Network: config.Network, Registry: n.registry, Random: config.Random,
+		Zone: config.Zone, ListGateways: n.describeGateways,
+	}
 	n.maintenanceTimer = n.loop.RunAfter(maintenanceInterval, n.runMaintenance)
 	n.startLookups()
 	return n
@@ -192,11 +192,6 @@ func (n *Node) runMaintenance() {
 		n.moveExcessRoom()
 		n.peers.rebalance()
 	}
-}
-
-// hasNoClusterInput reports whether no message has arrived from any process for longer than the heartbeats allow.
-func (n *Node) hasNoClusterInput() bool {
-	return n.monitor.GetRunningTime().Sub(n.receiveTime) > standbyTimeout/2
 }
 
 func (n *Node) send(address string, envelope *wire.Envelope) {

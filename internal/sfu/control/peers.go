@@ -11,6 +11,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/sfu/detector"
 )
 
 const (
@@ -21,9 +22,6 @@ const (
 	// The heartbeat intervals to a node's standbys, and to peers with no duty.
 	standbyHeartbeatInterval = 200 * time.Millisecond
 	idleHeartbeatInterval    = time.Second
-	// standbyTimeout is the silence after which a standby is replaced. It is well
-	// above suspicionTimeout, because a replacement costs every client an ICE restart.
-	standbyTimeout = 600 * time.Millisecond
 )
 
 // peerSet is the bounded set of nodes among which this node chooses standbys.
@@ -57,7 +55,7 @@ func (s *peerSet) updateWatches() {
 		if peer == nil {
 			peer = n.monitor.Watch(candidate.Address, idleHeartbeatInterval, 0)
 		}
-		if !peer.IsDown(standbyTimeout) && !peer.Load.IsDraining {
+		if !peer.IsDown(detector.StandbyTimeout) && !peer.Load.IsDraining {
 			usableCount++
 		}
 	}
@@ -107,7 +105,7 @@ func (s *peerSet) chooseStandby(candidates []*registry.Node, earlier []wire.Stan
 
 func (s *peerSet) canStandBy(candidate *registry.Node) bool {
 	peer := s.node.monitor.GetPeer(candidate.Address)
-	return !peer.IsDown(suspicionTimeout/2) && peer.Incarnation == candidate.Incarnation && !peer.Load.IsDraining
+	return !peer.IsDown(detector.SuspicionTimeout/2) && peer.Incarnation == candidate.Incarnation && !peer.Load.IsDraining
 }
 
 // chooseDestination returns the healthy candidate, of any zone, with the lowest finite getScore, or nil.
@@ -164,7 +162,7 @@ func (s *peerSet) estimateUnreplicatedShare(excludedCount int) int {
 	}
 	peerCount, otherZoneCount := 0, 0
 	for _, candidate := range s.candidates {
-		if peer := n.monitor.GetPeer(candidate.Address); peer.IsUp(standbyTimeout) && !peer.Load.IsDraining {
+		if peer := n.monitor.GetPeer(candidate.Address); peer.IsUp(detector.StandbyTimeout) && !peer.Load.IsDraining {
 			peerCount++
 			if candidate.Zone != n.self.Zone {
 				otherZoneCount++

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/sfu/detector"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -131,7 +132,7 @@ func (n *Node) handleResumeAttempt(envelope *wire.Envelope) {
 
 func (n *Node) hasGateway() bool {
 	return slices.ContainsFunc(n.gateways.ListValues(), func(link *gatewayLink) bool {
-		return !link.isBroken && n.monitor.GetRunningTime().Sub(link.receiveTime) < maxSlotPeriod+gatewayDelay
+		return !link.isBroken && n.monitor.GetRunningTime().Sub(link.receiveTime) < detector.MaxSlotPeriod+detector.GatewayDelay
 	})
 }
 
@@ -140,12 +141,12 @@ func (n *Node) moveUnservedRooms() {
 	now, hasGateway := n.monitor.GetRunningTime(), n.hasGateway()
 	var gatewayOutage time.Duration
 	if !hasGateway {
-		gatewayOutage, n.gatewayLossTime = min(now.Sub(n.gatewayLossTime), maxSlotPeriod+gatewayDelay), now
+		gatewayOutage, n.gatewayLossTime = min(now.Sub(n.gatewayLossTime), detector.MaxSlotPeriod+detector.GatewayDelay), now
 	}
 	n.creditOutage(gatewayOutage)
 	isUnserved := false
 	for _, peer := range n.monitor.ListPeers() {
-		isUnserved = isUnserved || !hasGateway && peer.Load.HasGateway && peer.IsUp(standbyTimeout)
+		isUnserved = isUnserved || !hasGateway && peer.Load.HasGateway && peer.IsUp(detector.StandbyTimeout)
 	}
 	if !isUnserved {
 		n.servedTime = now

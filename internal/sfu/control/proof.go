@@ -109,7 +109,7 @@ func (r *room) mayBeClaimedElsewhere() bool {
 	if slices.ContainsFunc(r.standbys, func(link *standbyLink) bool { return !link.peer.IsClosed }) {
 		return false
 	}
-	silenceTime, _ := r.node.findSilentGateways()
+	silenceTime, _ := r.node.cluster.FindSilentGateways()
 	return silenceTime != 0
 }
 

@@ -3,6 +3,7 @@ package control
 import (
 	"time"
 
+	"github.com/curvato/steadycall/internal/sfu/detector"
 	"github.com/curvato/steadycall/internal/sfu/session"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -12,7 +13,7 @@ const (
 	// one replaces such a client's session, and a longer one prolongs the gap of those that have left for a standby.
 	returnTimeout = 600 * time.Millisecond
 	// maxDepartureAge covers a silent standby's last chance to take over, and the video deadline of its clients.
-	maxDepartureAge = grantLifetime + 4*time.Second
+	maxDepartureAge = detector.GrantLifetime + 4*time.Second
 )
 
 func (m *member) handleRejoin(request *protocol.Rejoin) {

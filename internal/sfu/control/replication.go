@@ -9,6 +9,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/media/beacon"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/sfu/detector"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -63,7 +64,7 @@ func (r *room) newStandbyLink(standby wire.Standby) *standbyLink {
 func (l *standbyLink) isLive() bool { return l.ackedSequence > 0 && !l.hasFailed() }
 
 func (l *standbyLink) hasFailed() bool {
-	return l.isDeclined || l.peer.IsDown(standbyTimeout) || l.peer.Incarnation != 0 && l.peer.Incarnation != l.Incarnation
+	return l.isDeclined || l.peer.IsDown(detector.StandbyTimeout) || l.peer.Incarnation != 0 && l.peer.Incarnation != l.Incarnation
 }
 
 // isDropped reports whether the committed header lacks the grant. Its exposure record covers no later roster version.

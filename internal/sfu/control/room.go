@@ -10,6 +10,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/media/beacon"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/sfu/detector"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/sfu/outbox"
 	"github.com/curvato/steadycall/internal/sfu/session"
@@ -17,7 +18,7 @@ import (
 )
 
 const (
-	roomTickInterval = time.Second
+	roomTickInterval = detector.ReplicationInterval
 	// A new room keeps capacity for its expected size for growthPeriod, or for
 	// hintedGrowthPeriod if that size is from a token and so is more than a guess.
 	growthPeriod       = 30 * time.Second

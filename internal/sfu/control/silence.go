@@ -6,6 +6,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/sfu/detector"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 )
 
@@ -73,12 +74,12 @@ func (d *silenceDetector) isOverdue(now eventloop.Time) bool {
 // checkClients makes a client that merely has nothing to send end the silence.
 func (d *silenceDetector) checkClients(now eventloop.Time) {
 	rooms := d.node.rooms.ListValues()
-	d.nextCheckTime = now.Add(evidenceLifetime / 2)
+	d.nextCheckTime = now.Add(detector.EvidenceLifetime / 2)
 	d.hasSilentSessions = slices.ContainsFunc(rooms, func(r *room) bool {
 		return slices.ContainsFunc(r.members.ListValues(), func(m *member) bool { return m.state.Session.RemoteFingerprint != "" })
 	})
 	// A client answers every check with one of its own, so those of a node that receives nothing would displace all others.
-	if d.hasSilentSessions && !d.node.hasNoClusterInput() {
+	if d.hasSilentSessions && !d.node.cluster.HasNoInput() {
 		for _, r := range rooms {
 			r.sendCommand(mediaplane.CheckClients{Room: r.key})
 		}
@@ -93,7 +94,7 @@ func (d *silenceDetector) handleRoomLoss() {
 
 // mayHaveLostClients reports whether the absence of a client's packets could be this node's own fault.
 func (n *Node) mayHaveLostClients() bool {
-	return n.inboundSilence.hasSilentSessions || n.hasNoClusterInput()
+	return n.inboundSilence.hasSilentSessions || n.cluster.HasNoInput()
 }
 
 func (d *silenceDetector) isSilent() bool { return d.hasSilentSessions || d.hasLostRooms() }

@@ -9,6 +9,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/sfu/detector"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/sfu/session"
 	"github.com/curvato/steadycall/protocol"
@@ -20,10 +21,11 @@ const secondStandbySequenceLead = 6144
 
 // standbyRoom is the replica of a room for which this node holds the standby's grant.
 type standbyRoom struct {
-	node  *Node
-	key   mediaplane.RoomKey
-	owner roster.Grant
-	watch *ownerWatch
+	node     *Node
+	key      mediaplane.RoomKey
+	owner    roster.Grant
+	watch    *ownerWatch
+	evidence *detector.Replica
 	// otherStandby takes over before this node if isSecond, and otherwise becomes its standby. It may be nil.
 	otherStandby *wire.Standby
 	isSecond     bool
@@ -35,22 +37,14 @@ type standbyRoom struct {
 	dataStatus    wire.DataStatus
 	// inheritedCount is reservedCount while this node ranks first, and otherwise 0.
 	reservedCount, inheritedCount int
-	isDamped, isOwnerDraining     bool
+	isOwnerDraining               bool
 	isFirstRetiring               bool
 	// hintLifetime counts from replicationTime.
 	hintLifetime time.Duration
 	// checkedPaths holds the clients that this node can reach.
 	checkedPaths sorted.Map[protocol.MemberID, *wire.StandbyPath]
 
-	openTime, replicationTime eventloop.Time
-	// checkTime and responseTime are those of the latest CheckClients and ClientsResponded.
-	checkTime, responseTime eventloop.Time
-	// failureTime is when the owner was found to have failed, on the monitor's running clock, or 0.
-	failureTime eventloop.Time
-	// storeReturnTime is since when the store has answered after the grant expired, on the same clock, or 0.
-	storeReturnTime eventloop.Time
-	// isAwaitingProof means that the room has no media, and its owner seems to have failed.
-	isAwaitingProof, isReadingHeader bool
+	replicationTime eventloop.Time
 }
 
 func (n *Node) handleReplication(address string, message *wire.Replication) {
@@ -66,7 +60,7 @@ func (n *Node) handleReplication(address string, message *wire.Replication) {
 		}
 		return
 	case s != nil && message.IsSnapshot && message.Owner.Epoch > s.owner.Epoch:
-		s.watch.successionTimes.Put(address, n.monitor.GetRunningTime())
+		s.watch.detector.RecordSuccession(address)
 		s.unregister()
 		s.register(message.Owner)
 	}
@@ -99,7 +93,7 @@ func (n *Node) handleReplication(address string, message *wire.Replication) {
 			break
 		}
 		// A handover that was delayed may have been revoked since. The owner repeats one that it still requests.
-		if message.IsHandover && n.drain == nil && n.loop.Now().Sub(s.watch.peer.GetContactTime()) < suspicionTimeout {
+		if message.IsHandover && n.drain == nil && n.loop.Now().Sub(s.watch.peer.GetContactTime()) < detector.SuspicionTimeout {
 			s.promote(true)
 			return
 		}
@@ -118,13 +112,15 @@ func (n *Node) openStandbyRoom(key mediaplane.RoomKey, owner roster.Grant) {
 		previous.close()
 	}
 	s := &standbyRoom{node: n, key: key}
+	s.evidence = detector.NewReplica(key, s)
 	s.register(owner)
 	s.sendCommand(mediaplane.OpenRoom{Room: key, IsStandby: true})
 }
 
 // register adds the replica to the node, and watches owner for it.
 func (s *standbyRoom) register(owner roster.Grant) {
-	s.owner, s.watch, s.openTime, s.failureTime = owner, s.node.watchOwner(owner.Address), s.node.loop.Now(), 0
+	s.owner, s.watch = owner, s.node.watchOwner(owner.Address)
+	s.watch.detector.AddReplica(s.evidence, owner)
 	s.node.standbyRooms.Put(s.key.Name, s)
 	s.watch.rooms.Put(s.key.Name, s)
 }
@@ -140,7 +136,8 @@ func (s *standbyRoom) applyReplication(message *wire.Replication) {
 	if ownerVersion < s.rosterVersion {
 		message = s.keepOwnRoster(message)
 	}
-	s.sequence, s.rosterVersion, s.isDamped, s.replicationTime = message.Sequence, message.RosterVersion, message.IsDamped, now
+	s.sequence, s.rosterVersion, s.replicationTime = message.Sequence, message.RosterVersion, now
+	s.evidence.HandleReplication(message)
 	s.isOwnerDraining, s.hintLifetime = message.IsDraining, message.HintLifetime
 	s.isFirstRetiring = message.IsFirstRetiring
 	s.otherStandby, s.isSecond, s.lastSerial, s.reservedCount = message.OtherStandby, message.IsSecond(), message.LastSerial, message.ReservedCount
@@ -246,6 +243,7 @@ func (s *standbyRoom) handlePathChange(event mediaplane.PathChanged) {
 func (s *standbyRoom) unregister() {
 	s.node.standbyRooms.Delete(s.key.Name)
 	s.watch.rooms.Delete(s.key.Name)
+	s.watch.detector.RemoveReplica(s.evidence)
 	s.setInheritedCount(0)
 	if s.watch.rooms.GetCount() == 0 {
 		s.node.ownerWatches.Delete(s.owner.Address)

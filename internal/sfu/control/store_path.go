@@ -10,6 +10,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/sfu/detector"
 )
 
 const (
@@ -89,7 +90,7 @@ func newProbeRead() store.Transaction {
 // hasReachedStore reports whether peer could own a room, and has had a reply from the store since this node's failures began.
 func (p *storePath) hasReachedStore(peer *liveness.Peer) bool {
 	load := peer.Load
-	return peer.IsUp(standbyTimeout) && !load.IsDraining && !load.IsStoreUnreachable &&
+	return peer.IsUp(detector.StandbyTimeout) && !load.IsDraining && !load.IsStoreUnreachable &&
 		load.StoreReplyAge != 0 && peer.AnsweredTime.Add(-load.StoreReplyAge) > p.failureStartTime
 }
 

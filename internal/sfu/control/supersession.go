@@ -7,14 +7,13 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/sfu/detector"
 	"github.com/curvato/steadycall/protocol"
 )
 
 // An owner that a partition has cut off from the store is not told of its successor. On the signs of one, it sends
 // its clients to other gateways, so that the call gathers on the store's side. A wrong guess costs a reconnection.
 const (
-	// departureWindow is how long after a standby's last reply a client's silence can be due to its takeover.
-	departureWindow = grantLifetime + 1500*time.Millisecond
 	// redirectionPeriod is how long one client's departure counts as a sign. It covers several gateways.
 	redirectionPeriod = 10 * time.Second
 	// A room that stays unclaimed sends its clients away from unclaimedDelay after
@@ -65,7 +64,7 @@ func (r *room) mayBeSuperseded() bool {
 // hasSupersessionSigns reports whether a node and a gateway are lost, and the clients' media does not show that the call is here.
 func (r *room) hasSupersessionSigns() bool {
 	n := r.node
-	if !n.mayBePartitioned() {
+	if !n.cluster.MayBePartitioned() {
 		return false
 	}
 	sendingCount, departedCount := 0, 0
@@ -83,7 +82,7 @@ func (r *room) hasSupersessionSigns() bool {
 	// A lost standby that had taken over would have taken the senders, as this node has after its own takeover.
 	hasLostStandby := slices.ContainsFunc(r.standbys, func(link *standbyLink) bool { return link.hasFailed() && len(link.paths) > 0 })
 	isCallHere := sendingCount > 0 && (hasLostStandby || r.previousOwner != "")
-	isInMajority := n.reachesMajority(n.monitor.ListPeers(), func(peer *liveness.Peer) bool { return peer.IsUp(standbyTimeout) })
+	isInMajority := n.cluster.ReachesMajority(func(peer *liveness.Peer) bool { return peer.IsUp(detector.StandbyTimeout) })
 	if departedCount > sendingCount {
 		return !isCallHere || !isInMajority
 	}
@@ -93,7 +92,7 @@ func (r *room) hasSupersessionSigns() bool {
 // mayHaveRunningPredecessor reports whether the clients of an unclaimed room are due to look for its previous owner.
 func (r *room) mayHaveRunningPredecessor() bool {
 	age := r.node.loop.Now().Sub(r.takeoverTime)
-	return r.writer == nil && r.previousOwner != "" && age >= unclaimedDelay && age < 2*unclaimedDelay && r.node.mayBePartitioned()
+	return r.writer == nil && r.previousOwner != "" && age >= unclaimedDelay && age < 2*unclaimedDelay && r.node.cluster.MayBePartitioned()
 }
 
 // redirection is one series of a member's connections that were sent away.
@@ -137,10 +136,12 @@ func (m *member) updateDeparture(wasSending bool) {
 	}
 }
 
-// hasRecentPeerLoss reports whether a standby or another peer has stopped answering within departureWindow.
+// hasRecentPeerLoss reports whether a standby or another peer has stopped answering within detector.DepartureWindow.
 func (r *room) hasRecentPeerLoss() bool {
-	isJustLost := func(peer *liveness.Peer) bool { return peer.IsDown(inquiryDelay) && peer.GetDelay() < departureWindow }
-	return r.node.loop.Now().Sub(r.standbyLossTime) < departureWindow || slices.ContainsFunc(r.node.monitor.ListPeers(), isJustLost)
+	isJustLost := func(peer *liveness.Peer) bool {
+		return peer.IsDown(detector.InquiryDelay) && peer.GetDelay() < detector.DepartureWindow
+	}
+	return r.node.loop.Now().Sub(r.standbyLossTime) < detector.DepartureWindow || slices.ContainsFunc(r.node.monitor.ListPeers(), isJustLost)
 }
 
 // announceClaim has the gateways tell previousOwner of this node's committed claim, unless it has handed the room over.

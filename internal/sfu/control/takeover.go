@@ -12,7 +12,7 @@ import (
 
 const (
 	// A takeover was needless if the old owner answers within needlessTakeoverWindow. The
-	// room then uses dampedTimeout for dampedPeriod.
+	// room then uses the longer takeover timeout for dampedPeriod.
 	needlessTakeoverWindow = time.Second
 	dampedPeriod           = 30 * time.Second
 	// unreliablePeriod is how long a node that was taken over alive gets new work last. It is now the

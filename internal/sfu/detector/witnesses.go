@@ -1,4 +1,4 @@
-package control
+package detector
 
 import (
 	"slices"
@@ -17,19 +17,19 @@ const (
 //
 // A witness without a connection to the owner must dial it, and those handshakes can turn a short pause into a
 // takeover. So with enough gateways, it prefers the owner's other standbys among the peers.
-func (w *ownerWatch) askWitnesses() {
-	n := w.node
-	w.inquiryTime = n.loop.Now()
+func (w *OwnerWatch) askWitnesses() {
+	c := w.cluster
+	w.inquiryTime = c.Loop.Now()
 	var gateways, nearPeers, thirdZonePeers []string
-	for _, link := range n.gateways.ListValues() {
-		if !link.isBroken && n.monitor.GetRunningTime().Sub(link.receiveTime) < evidenceLifetime {
-			gateways = append(gateways, link.address)
+	for _, gateway := range c.ListGateways() {
+		if !gateway.IsBroken && c.Monitor.GetRunningTime().Sub(gateway.ReceiveTime) < EvidenceLifetime {
+			gateways = append(gateways, gateway.Address)
 		}
 	}
-	for _, peer := range n.monitor.ListPeers() {
-		switch zone := n.getZone(peer.Address); {
-		case peer == w.peer || !peer.IsUp(suspicionTimeout):
-		case zone == n.self.Zone || zone == n.getZone(w.peer.Address):
+	for _, peer := range c.Monitor.ListPeers() {
+		switch zone := c.getZone(peer.Address); {
+		case peer == w.peer || !peer.IsUp(SuspicionTimeout):
+		case zone == c.Zone || zone == c.getZone(w.peer.Address):
 			nearPeers = append(nearPeers, peer.Address)
 		default:
 			thirdZonePeers = append(thirdZonePeers, peer.Address)
@@ -43,10 +43,10 @@ func (w *ownerWatch) askWitnesses() {
 	}
 	envelope := &wire.Envelope{WitnessRequest: &wire.WitnessRequest{Address: w.peer.Address, RequestTime: w.inquiryTime}}
 	askRandom := func(addresses []string, count int) {
-		for _, index := range n.config.Random.Perm(len(addresses))[:min(len(addresses), count)] {
-			n.send(addresses[index], envelope)
+		for _, index := range c.Random.Perm(len(addresses))[:min(len(addresses), count)] {
+			c.Network.Send(addresses[index], envelope)
 			// A distant witness shows that its zone is reachable a round trip before its verdict.
-			if peer := n.monitor.GetPeer(addresses[index]); peer != nil && peer.RoundTrip > 0 {
+			if peer := c.Monitor.GetPeer(addresses[index]); peer != nil && peer.RoundTrip > 0 {
 				peer.SendHeartbeat()
 			}
 		}
@@ -58,12 +58,12 @@ func (w *ownerWatch) askWitnesses() {
 }
 
 // probeFirstStandbys measures whether the distant standbys that rank before this node have failed with the owner.
-func (w *ownerWatch) probeFirstStandbys() {
-	monitor, isProbed := w.node.monitor, map[string]bool{}
-	for _, s := range w.rooms.ListValues() {
-		if s.isSecond && monitor.GetMaxRoundTrip() > 0 && !isProbed[s.otherStandby.Address] {
-			isProbed[s.otherStandby.Address] = true
-			if peer := monitor.GetPeer(s.otherStandby.Address); peer != nil {
+func (w *OwnerWatch) probeFirstStandbys() {
+	monitor, isProbed := w.cluster.Monitor, map[string]bool{}
+	for _, r := range w.replicas.ListValues() {
+		if r.isSecond && monitor.GetMaxRoundTrip() > 0 && !isProbed[r.otherStandby.Address] {
+			isProbed[r.otherStandby.Address] = true
+			if peer := monitor.GetPeer(r.otherStandby.Address); peer != nil {
 				peer.SendHeartbeat()
 			}
 		}
@@ -71,9 +71,9 @@ func (w *ownerWatch) probeFirstStandbys() {
 }
 
 // selectStandbys returns those of addresses that share a room of the owner with this node.
-func (w *ownerWatch) selectStandbys(addresses []string) []string {
-	rooms := w.rooms.ListValues()
+func (w *OwnerWatch) selectStandbys(addresses []string) []string {
+	replicas := w.replicas.ListValues()
 	return slices.DeleteFunc(slices.Clone(addresses), func(address string) bool {
-		return !slices.ContainsFunc(rooms, func(s *standbyRoom) bool { return s.otherStandby != nil && s.otherStandby.Address == address })
+		return !slices.ContainsFunc(replicas, func(r *Replica) bool { return r.otherStandby != nil && r.otherStandby.Address == address })
 	})
 }

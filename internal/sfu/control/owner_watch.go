@@ -1,0 +1,120 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/liveness"
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/sorted"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/sfu/detector"
+	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// ownerWatch applies the detector's verdicts to the rooms that this node backs for one owner.
+type ownerWatch struct {
+	node          *Node
+	peer          *liveness.Peer
+	detector      *detector.OwnerWatch
+	rooms         sorted.Map[string, *standbyRoom]
+	reservedCount int
+}
+
+func (n *Node) watchOwner(address string) *ownerWatch {
+	w := n.ownerWatches.Get(address)
+	if w == nil {
+		w = &ownerWatch{node: n, peer: n.monitor.Watch(address, liveness.TickInterval, 0)}
+		w.detector = detector.NewOwnerWatch(n.cluster, w.peer, detector.Probes{CheckClients: n.checkClients, ReadStore: w.readStore})
+		n.ownerWatches.Put(address, w)
+	}
+	return w
+}
+
+func (n *Node) checkOwners() {
+	for _, watch := range n.ownerWatches.ListValues() {
+		watch.checkOwner()
+		watch.checkClientsOfDrainingOwner()
+	}
+}
+
+func (w *ownerWatch) checkOwner() {
+	store := detector.StoreState{IsFailing: w.node.storePath.isFailing(), IsIsolated: w.node.storePath.isIsolated}
+	for key, verdict := range w.detector.Advance(store) {
+		w.rooms.Get(key.Name).applyVerdict(verdict)
+	}
+}
+
+func (s *standbyRoom) applyVerdict(verdict detector.Verdict) {
+	switch n, w := s.node, s.watch; verdict {
+	case detector.TakeOver:
+		s.promote(false)
+	case detector.Close:
+		s.close()
+	case detector.VerifyGrant:
+		roster.ReadHeader(n.store, s.key.Name, func(header roster.Header, err error) {
+			verdict := s.evidence.HandleHeader(header, n.newGrant(s.key.Epoch), err)
+			if n.getStandbyRoom(s.key) == s && s.watch == w {
+				s.applyVerdict(verdict)
+			}
+		})
+	}
+}
+
+func (n *Node) checkClients(key mediaplane.RoomKey) {
+	n.workers.SendCommand(mediaplane.CheckClients{Room: key})
+}
+
+func (w *ownerWatch) readStore(room string) {
+	roster.ReadHeader(w.node.store.GetUnguarded(), room, func(_ roster.Header, err error) {
+		w.detector.HandleStoreReply(err)
+		if err == nil {
+			w.checkOwner()
+		}
+	})
+}
+
+func (n *Node) handleWitnessReply(witness string, reply *wire.WitnessReply) {
+	link := n.gateways.Get(witness)
+	if link != nil {
+		link.verdicts.HandleReply(reply)
+	}
+	if w := n.ownerWatches.Get(reply.Request.Address); w != nil {
+		if link != nil {
+			link.receiveTime = n.monitor.GetRunningTime()
+		}
+		w.detector.HandleWitnessReply(witness, reply)
+		w.checkOwner()
+	}
+}
+
+func (s *standbyRoom) handleClientResponse(id protocol.MemberID) {
+	var roundTrip time.Duration
+	if state := s.members.Get(id); state != nil && state.Session.Replica != nil {
+		roundTrip = state.Session.Replica.Media.RTT
+	}
+	s.evidence.HandleClientResponse(roundTrip)
+	s.watch.checkOwner()
+}
+
+// handleSilentRooms takes a gateway's report that the clients of these rooms' owner have lost their media.
+func (n *Node) handleSilentRooms(names []string) {
+	n.lookups.HandleMediaLoss(names)
+	if slices.ContainsFunc(names, func(name string) bool { return n.getKnownOwner(name).Address != "" }) {
+		n.cluster.RecordClientSilence()
+		n.checkOwners()
+	}
+}
+
+// HasOpenSession implements detector.Clients.
+func (s *standbyRoom) HasOpenSession() bool {
+	return slices.ContainsFunc(s.members.ListValues(), func(state *wire.MemberState) bool {
+		return state.Session.ID != 0 && !hasClientQuit(state)
+	})
+}
+
+// HasCheckableClient implements detector.Clients.
+func (s *standbyRoom) HasCheckableClient() bool {
+	return slices.ContainsFunc(s.members.ListValues(), s.isCheckable)
+}
