@@ -7,19 +7,20 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/sfu/detector"
 )
 
 // A peer with a blocked media port and no rooms reports no fault, so only its paths as a standby show one.
 // Such a peer replaces no working standby.
 
 // updateCutOffPeers records the standbys that fail to reach a room's clients, and reach none in another room.
-// A record ends when the peer reaches a client, or unreliablePeriod after its last evidence.
+// A record ends when the peer reaches a client, or detector.UnreliablePeriod after its last evidence.
 func (s *peerSet) updateCutOffPeers() {
 	n, now := s.node, s.node.loop.Now()
 	for _, r := range n.rooms.ListValues() {
 		for _, link := range r.standbys {
 			if link.isLive() && link.isCutOffFromClients() {
-				s.cutOffExpiryTimes[link.Address] = now.Add(unreliablePeriod)
+				s.cutOffExpiryTimes[link.Address] = now.Add(detector.UnreliablePeriod)
 			}
 		}
 	}

@@ -88,7 +88,7 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 	case envelope.PathRequest != nil:
 		n.handlePathRequest(*envelope.PathRequest)
 	case envelope.PathReport != nil:
-		n.pathComparison.handleResult(*envelope.PathReport)
+		n.mediaPath.HandleMeasurement(*envelope.PathReport)
 	case envelope.StrayAudio != nil:
 		n.handleStrayAudio(*envelope.StrayAudio)
 	case envelope.Payloads != nil:

@@ -39,7 +39,7 @@ func (d *drain) advancePlan() {
 	n, plan, age := d.node, &d.plan, d.node.loop.Now().Sub(d.startTime)
 	// A room cannot move while its appointment waits for the store.
 	isStoreDown := n.store.hasRecentlyFailed() || !plan.hasStoreReply && age > planProbeTimeout
-	if plan.isComplete || age >= planTimeout || isStoreDown || n.monitor.IsStarved() || n.hasMediaFault() || n.isUnserved() {
+	if plan.isComplete || age >= planTimeout || isStoreDown || n.monitor.IsStarved() || n.mediaPath.HasFault() || n.isUnserved() {
 		plan.isComplete = true
 		return
 	}

@@ -22,8 +22,8 @@ func (r *room) isMovePostponed(target *standbyLink) bool {
 	if d == nil || len(d.callbacks) > 0 && n.loop.Now().Sub(d.startTime) >= maxPostponement {
 		return false
 	}
-	hasMedia := !n.isMediaSilent() && slices.ContainsFunc(r.members.ListValues(), target.isKnownTo)
-	if n.hasMediaFault() || n.isUnserved() || n.storePath.isIsolated || !hasMedia && (len(d.callbacks) > 0 || !r.mayHaveClientOutage()) {
+	hasMedia := !n.mediaPath.IsSilent() && slices.ContainsFunc(r.members.ListValues(), target.isKnownTo)
+	if n.mediaPath.HasFault() || n.isUnserved() || n.storePath.isIsolated || !hasMedia && (len(d.callbacks) > 0 || !r.mayHaveClientOutage()) {
 		return false
 	}
 	return target.peer.Load.AcknowledgementAge > maxAcknowledgementAge || !n.canStandbyReachAnyClient(target.Address)
@@ -32,15 +32,15 @@ func (r *room) isMovePostponed(target *standbyLink) bool {
 // isOptionalMovePostponed reports whether a move for capacity waits, because this node carries the room's media and target reaches none of its clients.
 func (r *room) isOptionalMovePostponed(target *standbyLink) bool {
 	n := r.node
-	return !n.isMediaSilent() && !n.hasMediaFault() && slices.ContainsFunc(r.members.ListValues(), target.isKnownTo) && !n.canStandbyReachAnyClient(target.Address)
+	return !n.mediaPath.IsSilent() && !n.mediaPath.HasFault() && slices.ContainsFunc(r.members.ListValues(), target.isKnownTo) && !n.canStandbyReachAnyClient(target.Address)
 }
 
 // mayHaveClientOutage reports whether a member has lost its media on this node, and may return with it.
 // The node's last acknowledgement limits that to memberTimeout, since a member with only signalling never times out.
 func (r *room) mayHaveClientOutage() bool {
 	n := r.node
-	return n.getAcknowledgementAge() < memberTimeout && slices.ContainsFunc(r.members.ListValues(), func(m *member) bool {
-		return m.negotiator.GetConnectTime() != 0 && (n.isMediaSilent() || !m.isConnected())
+	return n.mediaPath.GetAcknowledgementAge() < memberTimeout && slices.ContainsFunc(r.members.ListValues(), func(m *member) bool {
+		return m.negotiator.GetConnectTime() != 0 && (n.mediaPath.IsSilent() || !m.isConnected())
 	})
 }
 
@@ -61,14 +61,9 @@ func (n *Node) canStandbyReachAnyClient(address string) bool {
 	return false
 }
 
-// getAcknowledgementAge returns the time since any client last acknowledged a packet or a check of this node.
-func (n *Node) getAcknowledgementAge() time.Duration {
-	return n.monitor.GetRunningTime().Sub(n.outboundSilence.arrivalTime)
-}
-
 // checkClientsOfDrainingOwner obtains the acknowledgement that the owner awaits, on a node with little traffic of its own.
 func (w *ownerWatch) checkClientsOfDrainingOwner() {
-	if w.peer.Load.IsDraining && w.node.getAcknowledgementAge() > maxAcknowledgementAge/2 {
+	if w.peer.Load.IsDraining && w.node.mediaPath.GetAcknowledgementAge() > maxAcknowledgementAge/2 {
 		for _, s := range w.rooms.ListValues() {
 			s.evidence.CheckClients()
 		}

@@ -36,8 +36,9 @@ func (n *Node) handleSurge() {
 func (n *Node) handleProbeReply(reply mediaplane.ProbeReply) {
 	if result, isComplete := n.workers.HandleProbeReply(reply); isComplete {
 		n.monitor.RecordStall(result.Delay)
-		n.inboundSilence.handleCounts(result.ReceivedCount, 0)
-		n.outboundSilence.handleCounts(result.AcknowledgementCount, result.SentMediaCount)
+		n.handlePacketCounts(detector.PacketCounts{
+			ReceivedCount: result.ReceivedCount, AcknowledgementCount: result.AcknowledgementCount, SentMediaCount: result.SentMediaCount,
+		})
 		n.workers.FinishProbe(n.getOccupancy())
 	}
 }
@@ -68,11 +69,12 @@ func (n *Node) getLoad() wire.Load {
 	load := wire.Load{
 		ParticipantCount: n.participantCount, ReservedCount: n.reservedCount, GrowthCount: n.hintedCount + n.growth.GetCount(n.loop.Now()),
 		Capacity:   n.getResources().GetRoomCapacity().Count,
-		IsDraining: n.drain != nil, IsStalling: n.monitor.IsStalling(), IsMediaSilent: n.isMediaSilent(),
-		HasMediaFault: n.hasMediaFault(), HasSizeSuspicion: n.hasSizeSuspicion(),
-		IsUnreliable: n.hasMediaFault() || n.loop.Now() < n.unreliableUntil || n.monitor.HasRepeatedStalls(), LongestStallMillis: int(n.monitor.GetLongestStall().Milliseconds()),
-		IsRecovering: n.isRecovering(), HasGateway: n.monitor.GetRunningTime().Sub(n.gatewayLossTime) > 2*maintenanceInterval,
-		AcknowledgementAge: n.getAcknowledgementAge(),
+		IsDraining: n.drain != nil, IsStalling: n.monitor.IsStalling(), IsMediaSilent: n.mediaPath.IsSilent(),
+		HasMediaFault: n.mediaPath.HasFault(), HasSizeSuspicion: n.mediaPath.HasSizeSuspicion(n.workers.GetLargePacketTime),
+		IsUnreliable:       n.mediaPath.IsUnreliable() || n.loop.Now() < n.unreliableUntil || n.monitor.HasRepeatedStalls(),
+		LongestStallMillis: int(n.monitor.GetLongestStall().Milliseconds()),
+		IsRecovering:       n.isRecovering(), HasGateway: n.monitor.GetRunningTime().Sub(n.gatewayLossTime) > 2*maintenanceInterval,
+		AcknowledgementAge: n.mediaPath.GetAcknowledgementAge(),
 	}
 	n.storePath.reportLoad(&load)
 	for _, watch := range n.ownerWatches.ListValues() {

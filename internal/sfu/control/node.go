@@ -79,15 +79,11 @@ type Node struct {
 	retirements *registry.Retirements
 	workers     *scheduler.Pool
 	cluster     *detector.Cluster
+	mediaPath   *detector.MediaPath
 	peers       *peerSet
 	restarts    *scheduler.RestartQueue[*session.Session]
 	starts      *scheduler.StartQueue[*member]
 	bursts      scheduler.BurstMeter
-	// inboundSilence watches all datagrams, and outboundSilence only those that acknowledge the node's own.
-	inboundSilence, outboundSilence silenceDetector
-	mediaFault                      mediaFault
-	pathComparison                  pathComparison
-	sizeSuspicion                   sizeSuspicion
 
 	rooms         sorted.Map[string, *room]
 	standbyRooms  sorted.Map[string, *standbyRoom]
@@ -121,9 +117,7 @@ type Node struct {
 	// overloadTime is since when the participants have exceeded the capacity, or 0.
 	overloadTime eventloop.Time
 	takeovers    takeoverLog
-	// handshakeTime is when a session last completed its handshake with this node.
-	handshakeTime eventloop.Time
-	// unreliableUntil ends the unreliablePeriod after this node last lost a room unplanned.
+	// unreliableUntil ends the detector.UnreliablePeriod after this node last lost a room unplanned.
 	unreliableUntil eventloop.Time
 	refusalCount    uint64
 	rejoinCount     uint64
@@ -145,10 +139,8 @@ func New(config Config) *Node {
 	n.clock = storeclock.NewReader(n.loop, n.store.Guard)
 	n.clock.Start()
 	n.data = newNodeData(n)
-	n.inboundSilence = silenceDetector{node: n}
-	n.outboundSilence = silenceDetector{node: n}
-	n.pathComparison = pathComparison{node: n}
 	n.replays = newReplayQueue(n.loop)
+	n.mediaPath = detector.NewMediaPath(n.loop, n.monitor.GetRunningTime, n.logger)
 	n.startScheduler()
 	n.peers = &peerSet{node: n, assignedCounts: [wire.MaxStandbys]map[string]int{{}, {}}, cutOffExpiryTimes: map[string]eventloop.Time{}}
 	n.retirements = registry.NewRetirements(n.loop, n.store, n.handleRetirement)

@@ -176,7 +176,7 @@ func (m *member) hasJoinedThisOwner() bool {
 // detectOwnOutage sets HasOwnOutage, which outlasts the member's session and this owner.
 func (m *member) detectOwnOutage() {
 	s, state := m.getSession(), &m.room.beaconProof
-	if m.state.HasOwnOutage || s == nil || m.room.node.isMediaSilent() {
+	if m.state.HasOwnOutage || s == nil || m.room.node.mediaPath.IsSilent() {
 		return
 	}
 	var outage beacon.Term
@@ -216,13 +216,8 @@ func (m *member) hasOwnOutage() bool {
 // not so for a member that joined this node and has yet to connect, or for one whose browser was closed.
 func (m *member) isMediaExpected() bool {
 	state, replica := &m.state, m.state.Session.Replica
-	isOffline := replica != nil && replica.Media.IsOffline && !m.room.node.isMediaSilent()
+	isOffline := replica != nil && replica.Media.IsOffline && !m.room.node.mediaPath.IsSilent()
 	isClosed := state.HasClosedConnection && (m.getSession() == nil || isOffline) && (m.negotiator.GetConnectTime() != 0 || !m.negotiator.WasConnectingAtTakeover())
 	isNew := m.hasJoinedThisOwner() && m.negotiator.GetConnectTime() == 0
 	return !isNew && !isClosed && !state.IsLeaving && !state.Record.IsSignallingOnly
-}
-
-// isMediaSilent reports whether this node hears none of its clients, or none hears it.
-func (n *Node) isMediaSilent() bool {
-	return n.inboundSilence.isSilent() || n.outboundSilence.isSilent()
 }

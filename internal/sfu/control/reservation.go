@@ -26,7 +26,7 @@ type reservationCheck struct {
 func (n *Node) admitRoom(sizeHint int) (expectedCount int, refusal *protocol.Error) {
 	capacity := n.getResources().GetRoomCapacity()
 	expectedCount = placement.GetExpectedSize(sizeHint, capacity.Count)
-	if n.mediaFault.isOutOfService {
+	if n.mediaPath.IsOutOfService() {
 		capacity = placement.Capacity{Resource: "faulty media path"}
 	}
 	if refusal = capacity.Admit(n.getLoad(), expectedCount); refusal != nil {

@@ -240,8 +240,7 @@ func (r *room) release() {
 // yieldOwnership ends the term in favour of owner, which is zero if it is unknown.
 func (r *room) yieldOwnership(owner roster.Grant) {
 	r.logger.Info("room yielded", "owner", owner.Address, "ownerEpoch", owner.Epoch)
-	r.node.inboundSilence.handleRoomLoss()
-	r.node.outboundSilence.handleRoomLoss()
+	r.node.mediaPath.HandleRoomLoss()
 	if r.writer != nil {
 		r.writer.Close()
 	}
@@ -249,7 +248,7 @@ func (r *room) yieldOwnership(owner roster.Grant) {
 	if r.move != nil && r.move.target != nil {
 		closeDelay = handoverOverlap
 	} else {
-		r.node.unreliableUntil = r.node.loop.Now().Add(unreliablePeriod)
+		r.node.unreliableUntil = r.node.loop.Now().Add(detector.UnreliablePeriod)
 	}
 	r.close(owner, closeDelay)
 }

@@ -15,9 +15,6 @@ const (
 	// room then uses the longer takeover timeout for dampedPeriod.
 	needlessTakeoverWindow = time.Second
 	dampedPeriod           = 30 * time.Second
-	// unreliablePeriod is how long a node that was taken over alive gets new work last. It is now the
-	// emptiest node, and would attract rooms and standby duty. A longer period idles a node after one pause.
-	unreliablePeriod = 2 * time.Minute
 	// serialJump passes the serials that a superseded owner may still issue.
 	serialJump = 1 << 20
 )

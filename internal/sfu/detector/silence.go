@@ -1,13 +1,10 @@
-package control
+package detector
 
 import (
-	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
-	"github.com/curvato/steadycall/internal/sfu/detector"
-	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 )
 
 const (
@@ -29,7 +26,6 @@ const (
 // clients while its cluster traffic is fine. That may also mean that the clients
 // are gone, so the node only reports it; a standby that they answer then takes over.
 type silenceDetector struct {
-	node                   *Node
 	packetCount, sentCount uint64
 	// The times are on the monitor's running clock.
 	arrivalTime, nextCheckTime, quietUntil, memoryEndTime eventloop.Time
@@ -40,8 +36,7 @@ type silenceDetector struct {
 }
 
 // handleCounts takes the workers' totals of such datagrams, and of the sent packets that cause them.
-func (d *silenceDetector) handleCounts(packetCount, sentCount uint64) {
-	now := d.node.monitor.GetRunningTime()
+func (d *silenceDetector) handleCounts(now eventloop.Time, packetCount, sentCount uint64) {
 	hasSent := sentCount > d.sentCount
 	d.sentCount = sentCount
 	if packetCount > d.packetCount {
@@ -58,9 +53,6 @@ func (d *silenceDetector) handleCounts(packetCount, sentCount uint64) {
 		// It was sent since the previous probe.
 		d.sendTime = max(d.arrivalTime, now.Add(-liveness.TickInterval))
 	}
-	if now >= d.nextCheckTime && d.isOverdue(now) {
-		d.checkClients(now)
-	}
 }
 
 func (d *silenceDetector) isOverdue(now eventloop.Time) bool {
@@ -71,35 +63,61 @@ func (d *silenceDetector) isOverdue(now eventloop.Time) bool {
 	return now >= d.quietUntil && now.Sub(d.arrivalTime) >= min(max(silencePacketCount*d.packetInterval, minSilence), maxSilence)
 }
 
-// checkClients makes a client that merely has nothing to send end the silence.
-func (d *silenceDetector) checkClients(now eventloop.Time) {
-	rooms := d.node.rooms.ListValues()
-	d.nextCheckTime = now.Add(detector.EvidenceLifetime / 2)
-	d.hasSilentSessions = slices.ContainsFunc(rooms, func(r *room) bool {
-		return slices.ContainsFunc(r.members.ListValues(), func(m *member) bool { return m.state.Session.RemoteFingerprint != "" })
-	})
-	// A client answers every check with one of its own, so those of a node that receives nothing would displace all others.
-	if d.hasSilentSessions && !d.node.cluster.HasNoInput() {
-		for _, r := range rooms {
-			r.sendCommand(mediaplane.CheckClients{Room: r.key})
+// advanceCheck returns true if the clients must be checked now, so that one that merely has nothing to send ends the silence.
+func (d *silenceDetector) advanceCheck(now eventloop.Time, hasSessions func() bool) bool {
+	if now < d.nextCheckTime || !d.isOverdue(now) {
+		return false
+	}
+	d.nextCheckTime, d.hasSilentSessions = now.Add(EvidenceLifetime/2), hasSessions()
+	return d.hasSilentSessions
+}
+
+// PacketCounts are the workers' totals.
+type PacketCounts struct {
+	// AcknowledgementCount is the part of ReceivedCount that answers the node's own packets.
+	ReceivedCount, AcknowledgementCount, SentMediaCount uint64
+}
+
+// HandleCounts returns how many checks of all clients are due: one for each direction that is silent.
+// hasSessions reports whether any client has answered an offer.
+func (p *MediaPath) HandleCounts(counts PacketCounts, hasSessions func() bool) (checkCount int) {
+	now := p.getRunningTime()
+	p.inbound.handleCounts(now, counts.ReceivedCount, 0)
+	p.outbound.handleCounts(now, counts.AcknowledgementCount, counts.SentMediaCount)
+	for _, silence := range []*silenceDetector{&p.inbound, &p.outbound} {
+		if silence.advanceCheck(now, hasSessions) {
+			checkCount++
+		}
+	}
+	return checkCount
+}
+
+// HandleRoomLoss notes that another node has taken a room.
+func (p *MediaPath) HandleRoomLoss() {
+	for _, silence := range []*silenceDetector{&p.inbound, &p.outbound} {
+		if silence.hasSilentSessions {
+			silence.memoryEndTime = p.getRunningTime().Add(silenceMemory)
 		}
 	}
 }
 
-func (d *silenceDetector) handleRoomLoss() {
-	if d.hasSilentSessions {
-		d.memoryEndTime = d.node.monitor.GetRunningTime().Add(silenceMemory)
-	}
+// IsInboundSilent reports whether the node has sessions, and receives no datagram.
+func (p *MediaPath) IsInboundSilent() bool { return p.inbound.hasSilentSessions }
+
+// IsOutboundSilent reports whether the node has sessions, and receives no acknowledgement.
+func (p *MediaPath) IsOutboundSilent() bool { return p.outbound.hasSilentSessions }
+
+// IsSilent reports whether this node hears none of its clients, or none hears it.
+func (p *MediaPath) IsSilent() bool {
+	return p.IsInboundSilent() || p.IsOutboundSilent() || p.hasLostRoomsInSilence()
 }
 
-// mayHaveLostClients reports whether the absence of a client's packets could be this node's own fault.
-func (n *Node) mayHaveLostClients() bool {
-	return n.inboundSilence.hasSilentSessions || n.cluster.HasNoInput()
+// hasLostRoomsInSilence reports whether the node has recently lost a room in a silence that has not ended.
+func (p *MediaPath) hasLostRoomsInSilence() bool {
+	return p.getRunningTime() < max(p.inbound.memoryEndTime, p.outbound.memoryEndTime)
 }
 
-func (d *silenceDetector) isSilent() bool { return d.hasSilentSessions || d.hasLostRooms() }
-
-// hasLostRooms reports whether the node has recently lost a room in a silence that has not ended.
-func (d *silenceDetector) hasLostRooms() bool {
-	return d.node.monitor.GetRunningTime() < d.memoryEndTime
+// GetAcknowledgementAge returns the time since any client last acknowledged a packet or a check of this node.
+func (p *MediaPath) GetAcknowledgementAge() time.Duration {
+	return p.getRunningTime().Sub(p.outbound.arrivalTime)
 }

@@ -1,0 +1,136 @@
+package detector
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/liveness"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/media/forwarder"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
+)
+
+// A node has a media fault if clients reach other nodes better than this one. Each finding compares two
+// nodes' paths to the same client, so that a cause on the clients' side, or in the whole cluster, gives none.
+const (
+	// MinAffectedCount is the number of identities that a finding needs, so that one client cannot cause it.
+	MinAffectedCount = 2
+	// Loss counts for at least minFaultDuration, since a node without rooms may seem healthy. Without
+	// further evidence it ends after faultLifetime, and the node gets new rooms last for UnreliablePeriod.
+	minFaultDuration = 15 * time.Second
+	faultLifetime    = time.Minute
+	// MoveCooldown is how long a planned move keeps a room from causing the next, since the cause may have moved with it.
+	MoveCooldown = time.Minute
+	// UnreliablePeriod is how long a node that was taken over alive gets new work last. It is now the
+	// emptiest node, and would attract rooms and standby duty. A longer period idles a node after one pause.
+	UnreliablePeriod = 2 * time.Minute
+)
+
+// MediaPath holds a node's findings about its own path to the clients.
+type MediaPath struct {
+	loop           *eventloop.Loop
+	getRunningTime func() eventloop.Time
+	logger         *slog.Logger
+	// inbound watches all datagrams, and outbound only those that acknowledge the node's own.
+	inbound, outbound silenceDetector
+	fault             mediaFault
+	comparison        pathComparison
+	sizeSuspicions    [forwarder.DirectionCount]sizeSuspicion
+	// handshakeTime is when a session last completed its handshake with this node.
+	handshakeTime eventloop.Time
+	// unreliableUntil is UnreliablePeriod after the end of the latest fault.
+	unreliableUntil eventloop.Time
+}
+
+// mediaFault is the finding that clients reach other nodes better than this one.
+type mediaFault struct {
+	// startTime is 0 while there is none.
+	startTime, expiryTime eventloop.Time
+	// isUnreachable means that clients fail to connect, and isSilent that none answers at all. Any acknowledgement
+	// beyond acknowledgementCount then ends the fault.
+	isUnreachable, isSilent bool
+	acknowledgementCount    uint64
+	// hasSizeLimit means that large packets are lost in direction. Checks are small, so only a large packet or expiryTime ends that fault.
+	hasSizeLimit bool
+	direction    forwarder.Direction
+	// isOutOfService means that enough peers have no fault for this node to give up its rooms.
+	isOutOfService bool
+	// failedClient is the latest that has reached only a standby, unless a new session has connected since.
+	failedClient struct {
+		room, identity string
+		time           eventloop.Time
+	}
+}
+
+// NewMediaPath returns a MediaPath without findings. getRunningTime reads a clock that stops while the process is stalled.
+func NewMediaPath(loop *eventloop.Loop, getRunningTime func() eventloop.Time, logger *slog.Logger) *MediaPath {
+	return &MediaPath{loop: loop, getRunningTime: getRunningTime, logger: logger}
+}
+
+// HasFault reports whether clients reach other nodes better than this one.
+func (p *MediaPath) HasFault() bool { return p.fault.startTime != 0 }
+
+// IsUnreliable reports whether the node has a fault, or has had one within UnreliablePeriod.
+func (p *MediaPath) IsUnreliable() bool { return p.HasFault() || p.loop.Now() < p.unreliableUntil }
+
+// IsOutOfService reports whether the node must give up its rooms for its fault.
+func (p *MediaPath) IsOutOfService() bool { return p.fault.isOutOfService }
+
+// ShouldMoveTo reports whether a room leaves for a healthy standby with load. A full one is better than no media, and worse than lossy media.
+func (p *MediaPath) ShouldMoveTo(load wire.Load) bool {
+	return p.fault.isOutOfService && (p.fault.isUnreachable || load.GetFreeCount() >= 0)
+}
+
+// AdvanceFault ends a fault that has expired or been refuted, and decides whether the node is out of service.
+func (p *MediaPath) AdvanceFault(peers []*liveness.Peer) {
+	fault, now := &p.fault, p.loop.Now()
+	if p.HasFault() && (now >= fault.expiryTime || fault.isSilent && p.outbound.packetCount > fault.acknowledgementCount) {
+		p.endFault()
+	}
+	isSettled := !fault.hasSizeLimit || now.Sub(fault.startTime) >= sizeMoveDelay
+	fault.isOutOfService = p.HasFault() && isSettled && areMostPeersHealthy(peers)
+}
+
+// areMostPeersHealthy reports whether at least one, and at least half, of the peers that could take rooms have no media fault.
+func areMostPeersHealthy(peers []*liveness.Peer) bool {
+	healthyCount, faultyCount := 0, 0
+	for _, peer := range peers {
+		switch {
+		case !peer.IsUp(GrantLifetime) || peer.Load.IsDraining:
+		case peer.Load.HasMediaFault:
+			faultyCount++
+		default:
+			healthyCount++
+		}
+	}
+	return healthyCount >= max(1, faultyCount)
+}
+
+func (p *MediaPath) reportFault(isUnreachable bool) {
+	fault, now := &p.fault, p.loop.Now()
+	if !p.HasFault() {
+		fault.startTime, fault.isSilent, fault.acknowledgementCount = now, p.hasLostRoomsInSilence(), p.outbound.packetCount
+		p.logger.Error("clients reach other nodes better than this one; check its firewall, advertised addresses and network", "unreachable", isUnreachable)
+	}
+	fault.expiryTime, fault.isUnreachable, fault.hasSizeLimit = now.Add(faultLifetime), isUnreachable, false
+}
+
+func (p *MediaPath) endFault() {
+	p.logger.Info("the media path shows no further fault")
+	p.fault, p.unreliableUntil = mediaFault{}, p.loop.Now().Add(UnreliablePeriod)
+}
+
+// RecordFailedClient reports a fault at the second client, of another room, that reaches only a standby.
+func (p *MediaPath) RecordFailedClient(room, identity string) {
+	previous, now := &p.fault.failedClient, p.loop.Now()
+	if now.Sub(previous.time) < faultLifetime && previous.room != room && previous.identity != identity {
+		p.reportFault(true)
+	}
+	previous.room, previous.identity, previous.time = room, identity, now
+}
+
+// RecordHandshake notes that a new session has connected.
+func (p *MediaPath) RecordHandshake() { p.fault.failedClient.time, p.handshakeTime = 0, p.loop.Now() }
+
+// GetHandshakeTime returns the time of the latest RecordHandshake, or 0.
+func (p *MediaPath) GetHandshakeTime() eventloop.Time { return p.handshakeTime }
