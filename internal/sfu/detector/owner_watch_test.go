@@ -1,0 +1,185 @@
+package detector_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/liveness"
+	"github.com/curvato/steadycall/internal/cluster/registry"
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/sfu/detector"
+	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+)
+
+const startTime = eventloop.Time(time.Hour)
+
+var (
+	ownerGrant   = roster.Grant{Address: "owner", Incarnation: 1, Epoch: 1}
+	standbyGrant = roster.Grant{Address: "standby", Incarnation: 1, Epoch: 3}
+)
+
+// outage describes a standby's surroundings after its owner has stopped answering.
+type outage struct {
+	// witnessVerdict is that of each of two gateways; 0 means no reply.
+	witnessVerdict                                wire.Verdict
+	isConnectionClosed, isStoreDown               bool
+	areClientsUnreachable, hasNoMedia             bool
+	isSecond, isDamped, isOnlyOneGatewayAnswering bool
+}
+
+// fixture is a standby in one of three zones. It answers the probes of its watch 1 ms later.
+type fixture struct {
+	outage
+	isOwnerDown bool
+	loop        *eventloop.Loop
+	cluster     *detector.Cluster
+	watch       *detector.OwnerWatch
+	replica     *detector.Replica
+	verdicts    map[string]*detector.GatewayVerdicts
+	verdict     detector.Verdict
+	verdictTime eventloop.Time
+}
+
+func (f *fixture) HasOpenSession() bool     { return !f.hasNoMedia }
+func (f *fixture) HasCheckableClient() bool { return !f.hasNoMedia }
+
+func (f *fixture) ListNodes() []*registry.Node {
+	return []*registry.Node{{Address: "owner", Zone: "a"}, {Address: "standby", Zone: "b"}, {Address: "other", Zone: "c"}}
+}
+
+func (f *fixture) GetNode(address string) *registry.Node {
+	if index := slices.IndexFunc(f.ListNodes(), func(node *registry.Node) bool { return node.Address == address }); index >= 0 {
+		return f.ListNodes()[index]
+	}
+	return nil
+}
+
+func (f *fixture) listGateways() (gateways []detector.Gateway) {
+	for _, address := range []string{"first", "second"} {
+		gateways = append(gateways, detector.Gateway{Address: address, ReceiveTime: f.cluster.Monitor.GetRunningTime(), Verdicts: f.verdicts[address]})
+	}
+	return gateways
+}
+
+func (f *fixture) Send(address string, envelope *wire.Envelope) {
+	switch {
+	case envelope.Heartbeat != nil && !f.isOwnerDown:
+		f.runSoon(func() {
+			f.cluster.Monitor.HandleReply(address, &wire.HeartbeatReply{SendTime: envelope.Heartbeat.SendTime, Incarnation: 1})
+		})
+	case envelope.WitnessRequest != nil && f.witnessVerdict != 0 && (address == "first" || !f.isOnlyOneGatewayAnswering):
+		reply := &wire.WitnessReply{Request: *envelope.WitnessRequest, Verdict: f.witnessVerdict}
+		var delay time.Duration
+		if f.witnessVerdict == wire.VerdictSilent {
+			delay = liveness.WitnessTimeout
+		}
+		f.loop.RunAfter(delay, func() {
+			f.runSoon(func() {
+				f.verdicts[address].HandleReply(reply)
+				f.watch.HandleWitnessReply(address, reply)
+			})
+		})
+	}
+}
+
+func (f *fixture) runSoon(callback func()) {
+	f.loop.RunAfter(time.Millisecond, func() {
+		callback()
+		f.advanceWatch()
+	})
+}
+
+func (f *fixture) advanceWatch() {
+	for _, verdict := range f.watch.Advance(detector.StoreState{IsFailing: f.isStoreDown}) {
+		f.verdict, f.verdictTime = verdict, f.loop.Now()
+		f.watch.RemoveReplica(f.replica)
+	}
+}
+
+func newFixture(conditions outage) *fixture {
+	f := &fixture{outage: conditions, loop: eventloop.New(startTime), verdicts: map[string]*detector.GatewayVerdicts{"first": {}, "second": {}}}
+	monitor := liveness.New(f.loop, f, f.advanceWatch)
+	f.cluster = &detector.Cluster{
+		Loop: f.loop, Monitor: monitor, Network: f, Registry: f, Random: rand.New(rand.NewPCG(1, 1)), Zone: "b", ListGateways: f.listGateways,
+	}
+	f.watch = detector.NewOwnerWatch(f.cluster, monitor.Watch("owner", liveness.TickInterval, 0), detector.Probes{
+		CheckClients: func(mediaplane.RoomKey) {
+			if !f.areClientsUnreachable && !f.hasNoMedia {
+				f.runSoon(func() { f.replica.HandleClientResponse(0) })
+			}
+		},
+		ReadStore: func(string) {
+			if !f.isStoreDown {
+				f.runSoon(func() { f.watch.HandleStoreReply(nil) })
+			}
+		},
+	})
+	f.replica = detector.NewReplica(mediaplane.RoomKey{Name: "room", Epoch: standbyGrant.Epoch}, f)
+	f.watch.AddReplica(f.replica, ownerGrant)
+	message := &wire.Replication{IsDamped: f.isDamped}
+	message.Standby.Epoch = standbyGrant.Epoch
+	if f.isSecond {
+		message.OtherStandby = &wire.Standby{Grant: roster.Grant{Address: "other", Epoch: 2}}
+	}
+	f.replica.HandleReplication(message)
+	return f
+}
+
+func TestVerdictOnAnOwnerThatStopsAnswering(t *testing.T) {
+	const silent, closed = wire.VerdictSilent, wire.VerdictClosed
+	for name, test := range map[string]struct {
+		outage
+		expected                       detector.Verdict
+		minDelayMillis, maxDelayMillis int64
+	}{
+		"exit":                     {outage{witnessVerdict: closed, isConnectionClosed: true}, detector.TakeOver, 0, 50},
+		"hang":                     {outage{witnessVerdict: silent}, detector.TakeOver, 200, 300},
+		"hang in a damped room":    {outage{witnessVerdict: silent, isDamped: true}, detector.TakeOver, 450, 550},
+		"hang, as second standby":  {outage{witnessVerdict: silent, isSecond: true}, detector.TakeOver, 350, 450},
+		"a witness reaches it":     {outage{witnessVerdict: wire.VerdictAlive}, detector.Close, 2950, 3050},
+		"no witness answers":       {outage{}, detector.Close, 2950, 3050},
+		"no client answers":        {outage{witnessVerdict: silent, areClientsUnreachable: true}, detector.Close, 2950, 3050},
+		"this zone may be cut off": {outage{witnessVerdict: silent, isStoreDown: true}, detector.Close, 2950, 3050},
+		"exit without media or store, seen by every gateway": {
+			outage{witnessVerdict: closed, isConnectionClosed: true, hasNoMedia: true, isStoreDown: true}, detector.TakeOver, 0, 50,
+		},
+		"exit without media or store, seen by one gateway": {
+			outage:   outage{witnessVerdict: closed, isConnectionClosed: true, hasNoMedia: true, isStoreDown: true, isOnlyOneGatewayAnswering: true},
+			expected: detector.Wait,
+		},
+	} {
+		f := newFixture(test.outage)
+		f.loop.RunFor(510 * time.Millisecond)
+		failureTime := f.loop.Now()
+		if f.isOwnerDown = true; f.isConnectionClosed {
+			f.cluster.Monitor.HandleDisconnect("owner")
+		}
+		f.loop.RunFor(5 * time.Second)
+		delayMillis := f.verdictTime.Sub(failureTime).Milliseconds()
+		if f.verdict != test.expected || f.verdict != detector.Wait && (delayMillis < test.minDelayMillis || delayMillis > test.maxDelayMillis) {
+			t.Errorf("%s: expected verdict %d after %d to %d ms, actual %d after %d ms",
+				name, test.expected, test.minDelayMillis, test.maxDelayMillis, f.verdict, delayMillis)
+		}
+	}
+}
+
+func TestHeaderDecidesOnAnExpiredGrant(t *testing.T) {
+	laterOwner := roster.Grant{Address: "other", Incarnation: 1, Epoch: 2}
+	for name, test := range map[string]struct {
+		header   roster.Header
+		expected detector.Verdict
+	}{
+		"unchanged":                {roster.Header{Owner: ownerGrant, Standby: standbyGrant}, detector.TakeOver},
+		"revoked":                  {roster.Header{Owner: ownerGrant}, detector.Close},
+		"kept by a later owner":    {roster.Header{Owner: laterOwner, Standby: standbyGrant}, detector.Wait},
+		"dropped by a later owner": {roster.Header{Owner: laterOwner}, detector.Close},
+	} {
+		if actual := newFixture(outage{}).replica.HandleHeader(test.header, standbyGrant, nil); actual != test.expected {
+			t.Errorf("%s: expected verdict %d, actual %d", name, test.expected, actual)
+		}
+	}
+}
