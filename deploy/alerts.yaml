@@ -15,7 +15,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: Node {{ $labels.node }} does not answer. If it has ended for good, run `steadycall admin retire {{ $labels.address }}`.
+          summary: Node {{ $labels.node }} does not answer. If it has ended permanently, run `steadycall admin retire {{ $labels.address }}`.
       - alert: SteadycallGatewayNotReady
         expr: steadycall_ready == 0 and steadycall_gateway_nodes
         for: 2m

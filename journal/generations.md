@@ -22,5 +22,9 @@ A node that alone cannot reach the store reports through a peer. The first versi
 
 **Cost.** One lost node that is not retired blocks all joins after a loss. An ended room's log does not follow a drain.
 
+**Search.** With a third of the faults made wipes or rollbacks of every disk, 1,200 extended schedules (seeds from 890001) all pass. The release fails 13 of
+them, but its checker excused no destroyed room. 1,200 with requests (from 880001) had two late rejoins, which waited for a node that was cut off,
+and one message that was delivered twice, after its log was lost with the store and its owner replaced.
+
 **Found on the way.** `TestFailureInDistantZonesMovesEachRoomOnceAndInTime` failed on 5 of 8 cluster seeds before this work, and passed on its own.
 A standby asked two of three gateways at random, and could miss the one in its zone. It now asks up to four: 0 of 8.

@@ -50,7 +50,7 @@ func newAdminCommand() *cobra.Command {
 }
 
 func newRetireCommand() *cobra.Command {
-	command := newOperationCommand("retire [NODE]", "Assert that a lost node, or each lost node of a zone, has ended for good", admin.WriteRetiredNodes)
+	command := newOperationCommand("retire [NODE]", "Assert that a lost node, or each lost node of a zone, has ended permanently", admin.WriteRetiredNodes)
 	zone := command.Flags().String("zone", "", "Retire the nodes of this zone that do not answer, instead of NODE.")
 	command.Args = func(_ *cobra.Command, arguments []string) error {
 		if len(arguments) > 1 || (len(arguments) == 1) == (*zone != "") {

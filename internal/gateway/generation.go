@@ -42,7 +42,8 @@ func (g *Gateway) runAfterStatusExchange(read func(), refuse func(*protocol.Erro
 	var checkStatus func()
 	checkStatus = func() {
 		now := g.loop.Now()
-		isInformed := g.statusRequestTime.Sub(g.firstReplyTime) >= statusExchangeTime && now.Sub(g.statusRequestTime) < statusExchangeTime
+		isInformed := g.statusRequestTime.Sub(g.firstReplyTime) >= statusExchangeTime &&
+			now.Sub(g.statusRequestTime) < statusExchangeTime
 		switch {
 		case !isInformed && g.monitor.GetRunningTime() < deadline:
 			g.loop.RunAfter(liveness.TickInterval, checkStatus)
@@ -146,7 +147,7 @@ func (g *Gateway) OpenGeneration(done func(GenerationStatus, *protocol.Error)) {
 			// The next attempt repeats a write that fails.
 			lost := slices.DeleteFunc(g.listMissingNodes(), func(node *registry.Node) bool { return !g.isLost(node) })
 			g.storeRetirements(lost, func([]NodeIdentity, *protocol.Error) {
-				g.store.VouchForRegistry(func(error) { g.loop.RunAfter(liveness.TickInterval, advance) })
+				g.store.AssertWholeRegistry(func(error) { g.loop.RunAfter(liveness.TickInterval, advance) })
 			})
 		})
 	}

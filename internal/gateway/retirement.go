@@ -12,7 +12,8 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-// retiredRecordRetention is how long a node that was retired while it ran can still learn of that. Every node reads the retired records of its cell.
+// retiredRecordRetention is how long a node that was retired while it ran can still learn of that.
+// Every node reads the retired records of its cell.
 const retiredRecordRetention = 12 * time.Hour
 
 // NodeIdentity names a forwarding node for an operator.
@@ -48,7 +49,7 @@ func (s NodeSelector) String() string {
 	return strings.Join(parts, " and ")
 }
 
-// RetireNodes stores an operator's assertion that the selected nodes which do not answer have ended for good.
+// RetireNodes stores an operator's assertion that the selected nodes which do not answer have ended permanently.
 // done gets every selected node that is retired, so a repetition has the same result.
 func (g *Gateway) RetireNodes(selector NodeSelector, done func([]NodeIdentity, *protocol.Error)) {
 	selected := slices.DeleteFunc(g.listRecords(), func(node *registry.Node) bool { return !selector.isMatch(node) })

@@ -101,7 +101,9 @@ func (a *Archive) ApplyDelta(delta *roster.Delta) {
 }
 
 func (a *Archive) replaceCopy(copied *roster.Copy) {
-	a.copies[copied.Header.Room] = &archivedCopy{Copy: copied, usageTime: a.loop.Now(), retiredEpoch: a.GetRetiredEpoch(copied.Header)}
+	a.copies[copied.Header.Room] = &archivedCopy{
+		Copy: copied, usageTime: a.loop.Now(), retiredEpoch: a.GetRetiredEpoch(copied.Header),
+	}
 }
 
 // RemoveExpired removes the copies of the rooms for which isHeld has been false for roster.Retention. That of an ended room

@@ -204,7 +204,8 @@ func (g *Guard) executeWrite(transaction store.Transaction, done func(store.Resu
 		if err != nil {
 			g.interruptionCount++
 		} else {
-			g.tracker.HandleWrite(expected, result.StoreID, result.Revision, result.HasSucceeded && slices.ContainsFunc(transaction.Then, isPut))
+			hasAdvanced := result.HasSucceeded && slices.ContainsFunc(transaction.Then, isPut)
+			g.tracker.HandleWrite(expected, result.StoreID, result.Revision, hasAdvanced)
 			g.handleTrackerChange()
 		}
 		done(result, err)
@@ -231,7 +232,8 @@ func (g *Guard) Watch(prefix string, handle func(store.WatchEvent)) (cancel func
 	})
 }
 
-// probeStore reads the record, and replaces it if it is absent or does not account for a loss. It repeats until the generation is open.
+// probeStore reads the record, and replaces it if it is absent or does not account for a loss.
+// It repeats until the generation is open.
 func (g *Guard) probeStore() {
 	if g.needsProbe = g.isProbing; g.isProbing {
 		return
@@ -277,7 +279,8 @@ func (g *Guard) writeFirstRecord() {
 		case hasData:
 			g.writeRecord(Record{}, Record{ID: FirstID, StoreID: storeID, IsInitial: true})
 		default:
-			g.writeRecord(Record{}, Record{ID: g.newID(), StoreID: storeID, IsInitial: !g.config.ExpectsData, IsWaiting: g.config.ExpectsData})
+			isLoss := g.config.ExpectsData
+			g.writeRecord(Record{}, Record{ID: g.newID(), StoreID: storeID, IsInitial: !isLoss, IsWaiting: isLoss})
 		}
 	})
 }

@@ -40,11 +40,11 @@ func DescribeWait(record Record, records []*registry.Node) string {
 	missing := ListMissingNodes(records, record.ID)
 	if len(missing) > 0 {
 		text += fmt.Sprintf(" These nodes have not reported their rooms: %s."+
-			" Restart or reconnect each, or run `steadycall admin retire NODE` if it has ended for good.", formatNodes(missing))
+			" Restart or reconnect each, or run `steadycall admin retire NODE` if it has ended permanently.", formatNodes(missing))
 	}
 	if !record.HasRegistry {
 		text += " No process knows every earlier node." +
-			" Once each has reported or ended for good, run `steadycall admin open-generation`."
+			" Once each has reported or ended permanently, run `steadycall admin open-generation`."
 	} else if len(missing) == 0 {
 		text += " Every node has reported, so a gateway that reaches the store opens it."
 	}
@@ -62,13 +62,13 @@ func formatNodes(nodes []*registry.Node) string {
 	return strings.Join(names, ", ")
 }
 
-// VouchForRegistry stores an operator's assertion that no node which the store lacks is running.
-func (g *Guard) VouchForRegistry(done func(error)) {
+// AssertWholeRegistry stores an operator's assertion that no node which the store lacks is running.
+func (g *Guard) AssertWholeRegistry(done func(error)) {
 	if g.wait == nil {
 		done(ErrPending)
 		return
 	}
-	g.wait.vouchForRegistry(done)
+	g.wait.markRegistryWhole(done)
 }
 
 // AcceptEarlierTokens stores an operator's assertion that no access token from before the open generation needs to be refused.

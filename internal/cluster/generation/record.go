@@ -34,7 +34,7 @@ type Record struct {
 	// IsInitial means that the generation follows no known loss.
 	IsInitial bool `json:"initial,omitzero"`
 	IsWaiting bool `json:"waiting,omitzero"`
-	// HasRegistry means that the store has every node of the generation RegistryID, or that an operator has vouched for the
+	// HasRegistry means that the store has every node of the generation RegistryID, or that an operator has asserted the end of the
 	// others. RegistryID is empty if no process knew which generation was lost.
 	HasRegistry bool   `json:"hasRegistry,omitzero"`
 	RegistryID  string `json:"registryId,omitempty"`

@@ -52,7 +52,8 @@ func (t *Tracker) IsCurrent() bool {
 
 // IsRecovering reports whether a loss is known, and no later generation is known to have opened.
 func (t *Tracker) IsRecovering() bool {
-	return t.record.IsWaiting || slices.ContainsFunc(t.witnesses, func(witness wire.GenerationWitness) bool { return witness.IsLost })
+	return t.record.IsWaiting ||
+		slices.ContainsFunc(t.witnesses, func(witness wire.GenerationWitness) bool { return witness.IsLost })
 }
 
 // MergeWitness takes what a process has seen.

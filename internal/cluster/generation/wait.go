@@ -39,9 +39,12 @@ type wait struct {
 func (g *Guard) startWait(record Record) {
 	loop := g.config.Loop
 	w := &wait{guard: g, id: record.ID, startTime: loop.Now(), logTime: loop.Now().Add(firstLogDelay)}
-	w.target = roster.ReportTarget{Store: reportStore{g.GetUnguarded(), record.newWaitingCondition()}, StartRevision: record.StartRevision}
+	w.target = roster.ReportTarget{
+		Store: reportStore{g.GetUnguarded(), record.newWaitingCondition()}, StartRevision: record.StartRevision,
+	}
 	g.wait = w
-	g.config.Logger.Error("the store may have lost committed data; joins and leaves wait until every node has reported its rooms", "generation", w.id)
+	g.config.Logger.Error("the store may have lost committed data; joins and leaves wait until every node has reported its rooms",
+		"generation", w.id)
 	w.repeatUntilSuccess(w.writeRegistry, func() {
 		w.hasWrittenRegistry = true
 		w.reportIfWritten()
@@ -97,16 +100,17 @@ func (w *wait) writeRegistry(done func(error)) {
 	g := w.guard
 	g.saveEarlierRegistry()
 	registry.RestoreRecords(w.target, g.earlier.records.ListValues(), w.id, func(err error) {
-		record := g.tracker.GetRecord()
-		if err != nil || record.HasRegistry || g.earlier.wholeID == "" || !slices.Contains([]string{"", g.earlier.wholeID}, record.RegistryID) {
+		record, wholeID := g.tracker.GetRecord(), g.earlier.wholeID
+		knowsEveryNode := wholeID != "" && (record.RegistryID == "" || record.RegistryID == wholeID)
+		if err != nil || !knowsEveryNode {
 			done(err)
 			return
 		}
-		w.vouchForRegistry(done)
+		w.markRegistryWhole(done)
 	})
 }
 
-func (w *wait) vouchForRegistry(done func(error)) {
+func (w *wait) markRegistryWhole(done func(error)) {
 	w.guard.updateRecord(w.id, func(record *Record) { record.HasRegistry = true }, done)
 }
 

@@ -28,7 +28,8 @@ func MergeRecords(preferred, other *Node) *Node {
 
 // ReadRecords reads every record, in any State. The result is not nil unless there is an error.
 func ReadRecords(source store.Store, done func([]*Node, error)) {
-	source.Execute(store.Transaction{Then: []store.Operation{schema.NewPrefixOperation(store.Get, schema.NodePrefix)}}, func(result store.Result, err error) {
+	read := store.Transaction{Then: []store.Operation{schema.NewPrefixOperation(store.Get, schema.NodePrefix)}}
+	source.Execute(read, func(result store.Result, err error) {
 		if err != nil {
 			done(nil, err)
 			return
@@ -66,7 +67,8 @@ func RestoreRecords(target store.Store, known []*Node, generationID string, done
 			var stored *Node
 			stored, err = decodeOptionalNode(result.Entries[index])
 			if stored == nil || stored.Generation != generationID && MergeRecords(stored, page[index]) != stored {
-				write.If, write.Then = append(write.If, newUnchangedCondition(page[index].Address, stored)), append(write.Then, page[index].listPuts()...)
+				write.If = append(write.If, newUnchangedCondition(page[index].Address, stored))
+				write.Then = append(write.Then, page[index].listPuts()...)
 			}
 		}
 		if err != nil {
@@ -91,7 +93,8 @@ func WriteRecord(target store.Store, node Node, done func(error)) {
 			done(err)
 			return
 		}
-		executeUnlessEmpty(target, store.Transaction{If: []store.Condition{newUnchangedCondition(node.Address, stored)}, Then: node.listPuts()}, done)
+		isUnchanged := []store.Condition{newUnchangedCondition(node.Address, stored)}
+		executeUnlessEmpty(target, store.Transaction{If: isUnchanged, Then: node.listPuts()}, done)
 	})
 }
 

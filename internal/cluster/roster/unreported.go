@@ -66,7 +66,8 @@ func endRooms(target store.Store, headers []Header, floor Floor, done func(error
 		}
 		ended.encode()
 		write.If = append(write.If, newHeaderCondition(header)...)
-		write.Then = append(write.Then, ended.newPut(), schema.NewPrefixOperation(store.Delete, schema.GetRosterPrefix(header.Room)))
+		write.Then = append(write.Then, ended.newPut(),
+			schema.NewPrefixOperation(store.Delete, schema.GetRosterPrefix(header.Room)))
 	}
 	target.Execute(write, func(result store.Result, err error) {
 		switch {

@@ -44,8 +44,8 @@ type localProcess struct {
 	// isPaused is guarded by localCluster.mutex.
 	isPaused bool
 	hasFault atomic.Bool
-	// isStoppedForGood means that a fault without a recovery has ended or paused the process.
-	isStoppedForGood atomic.Bool
+	// isPermanentlyStopped means that a fault without a recovery has ended or paused the process.
+	isPermanentlyStopped atomic.Bool
 	// images holds the disk of RollbackAge before each pending rollback, oldest first.
 	images []devcluster.DiskImage
 	// rollbackImage is the disk for the rollback that is being injected.

@@ -67,7 +67,7 @@ func (c *localCluster) selectRollbackImages() {
 func (c *localCluster) ApplyFault(name string, fault scenario.Fault) error {
 	process, action := c.processes[name], fault.Action
 	process.hasFault.Store(true)
-	process.isStoppedForGood.Store(fault.RecoverAfter == 0 && (fault.Action.EndsProcess() || fault.Action == scenario.ActionPause))
+	process.isPermanentlyStopped.Store(fault.RecoverAfter == 0 && (fault.Action.EndsProcess() || fault.Action == scenario.ActionPause))
 	if blocked, isFound := isolations[action]; isFound {
 		if action == scenario.ActionPartition {
 			blocked.servers.PartitionSide = fault.GetPartitionSide()

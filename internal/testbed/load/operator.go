@@ -13,7 +13,7 @@ import (
 // operatorInterval spaces the operator's checks for a waiting generation.
 const operatorInterval = time.Second
 
-// runOperator calls endGenerationWait until ctx ends, for the nodes that the plan has stopped for good.
+// runOperator calls endGenerationWait until ctx ends, for the nodes that the plan has stopped permanently.
 func (c *localCluster) runOperator(ctx context.Context) {
 	for _, process := range c.Processes {
 		process.Configure("store.expects_data", "true")
@@ -23,7 +23,7 @@ func (c *localCluster) runOperator(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-time.After(operatorInterval):
-			c.endGenerationWait(ctx, func(node *localProcess) bool { return node.isStoppedForGood.Load() })
+			c.endGenerationWait(ctx, func(node *localProcess) bool { return node.isPermanentlyStopped.Load() })
 		}
 	}
 }

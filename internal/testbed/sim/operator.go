@@ -16,7 +16,8 @@ const operatorInterval = time.Second
 // isInstalled reports whether a process that starts now has store.expects_data, which an operator sets once the cluster has run.
 func (s *simulation) isInstalled() bool { return s.getElapsed() > 0 }
 
-// startOperator ends the wait of a generation as an operator would. It asserts only what is true, and retires no node that will return.
+// startOperator ends the wait of a generation as an operator would.
+// It asserts only what is true, and retires no node that will return.
 func (s *simulation) startOperator(injector *harness.FaultInjector) {
 	hasEnded := func(node *process) bool {
 		isStopped := node.instance == nil || node.fault == scenario.ActionPause
@@ -35,7 +36,8 @@ func (s *simulation) startOperator(injector *harness.FaultInjector) {
 			core.GetGeneration(func(status gateway.GenerationStatus, _ *protocol.Error) {
 				for _, missing := range status.MissingNodes {
 					if hasEnded(s.processesByName[missing.Address]) {
-						core.RetireNodes(gateway.NodeSelector{Node: missing.Address}, func([]gateway.NodeIdentity, *protocol.Error) {})
+						selector := gateway.NodeSelector{Node: missing.Address}
+						core.RetireNodes(selector, func([]gateway.NodeIdentity, *protocol.Error) {})
 					}
 				}
 				if status.NeedsOperator && !slices.ContainsFunc(s.nodes, isHidden) {

@@ -43,7 +43,8 @@ func (s snapshot) listSavedEntries() []store.Entry {
 
 func isSaved(key string) bool {
 	return !roster.IsMessageKey(key) && !slices.ContainsFunc([]string{
-		schema.NodePrefix, schema.RingPrefix, schema.RenewalPrefix, schema.BackupRequestPrefix, schema.BackupFloorKey, schema.WaitingGenerationKey,
+		schema.NodePrefix, schema.RingPrefix, schema.RenewalPrefix,
+		schema.BackupRequestPrefix, schema.BackupFloorKey, schema.WaitingGenerationKey,
 	}, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
 }
 

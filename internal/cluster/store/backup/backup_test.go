@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"reflect"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/generation"
+	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
@@ -129,5 +131,25 @@ func TestRefusedRestoreChangesNothing(t *testing.T) {
 		if saveToString(t, target) != before {
 			t.Errorf("the refusal with %q has changed the store", expectedText)
 		}
+	}
+}
+
+func TestBackupOfAnEarlierReleaseRestoresNoNode(t *testing.T) {
+	header := schema.Encode(schema.BaseFormat, roster.Header{Room: "call"})
+	content, _ := json.Marshal(archive{Format: formatVersion, Values: map[string][]byte{
+		schema.GetHeaderKey("call"): header, schema.GetNodeKey("a"): header, schema.GetRingKey("a"): header,
+		schema.WaitingGenerationKey: schema.Encode(schema.BaseFormat, 1),
+	}})
+	target := newExecutor(0, "")
+	if _, err := Restore(target, bytes.NewReader(content)); err != nil {
+		t.Fatal(err)
+	}
+	stored, _ := readSnapshot(target)
+	var actual []string
+	for _, entry := range stored.entries {
+		actual = append(actual, entry.Key)
+	}
+	if expected := []string{schema.BackupFloorKey, schema.GenerationKey, schema.GetHeaderKey("call")}; !slices.Equal(actual, expected) {
+		t.Errorf("the restored keys are %q, expected %q", actual, expected)
 	}
 }

@@ -97,7 +97,8 @@ func readWithoutConfirmation(execute Executor) (stored snapshot, isComplete bool
 		}
 		nodes, err := registry.DecodeRecords(stored.listEntries(schema.NodePrefix))
 		hasData := len(stored.listEntries(schema.HeaderPrefix))+len(stored.listEntries(schema.BackupFloorKey)) > 0
-		if err != nil || !hasData || slices.ContainsFunc(nodes, func(node *registry.Node) bool { return node.State == registry.StateActive }) {
+		hasActiveNode := slices.ContainsFunc(nodes, func(node *registry.Node) bool { return node.State == registry.StateActive })
+		if err != nil || !hasData || hasActiveNode {
 			return stored, false, err
 		}
 		// A changed revision may be that of another disk, which the running processes have not checked yet.
@@ -114,8 +115,9 @@ func (s snapshot) listEntries(prefix string) []store.Entry {
 
 // isBeingRestored reports whether nodes are writing back the store, or a single room.
 func (s snapshot) isBeingRestored() bool {
-	return len(s.listEntries(schema.WaitingGenerationKey)) > 0 || slices.ContainsFunc(s.listEntries(schema.HeaderPrefix), func(entry store.Entry) bool {
-		header, err := schema.Decode[roster.Header](entry)
-		return err == nil && header.IsIncomplete
-	})
+	return len(s.listEntries(schema.WaitingGenerationKey)) > 0 ||
+		slices.ContainsFunc(s.listEntries(schema.HeaderPrefix), func(entry store.Entry) bool {
+			header, err := schema.Decode[roster.Header](entry)
+			return err == nil && header.IsIncomplete
+		})
 }

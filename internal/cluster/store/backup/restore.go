@@ -61,7 +61,8 @@ func listWrites(saved archive, stored snapshot) (writes []store.Operation, err e
 	values := maps.Clone(saved.Values)
 	for _, entry := range stored.entries {
 		isData := isSaved(entry.Key) && entry.Key != schema.GenerationKey
-		if value, isFound := values[entry.Key]; strings.HasPrefix(entry.Key, schema.NodePrefix) || isData && (!isFound || !bytes.Equal(value, entry.Value)) {
+		value, isFound := values[entry.Key]
+		if strings.HasPrefix(entry.Key, schema.NodePrefix) || isData && (!isFound || !bytes.Equal(value, entry.Value)) {
 			return nil, fmt.Errorf("the store is not empty: key %q differs from the backup", entry.Key)
 		}
 		delete(values, entry.Key)
@@ -83,7 +84,8 @@ func newGeneration(saved archive, stored snapshot) (generation.Record, error) {
 		savedRecord, savedErr = generation.DecodeRecord([]store.Entry{{Key: schema.GenerationKey, Value: value}})
 	}
 	storedRecord, storedErr := generation.DecodeRecord(stored.listEntries(schema.GenerationKey))
-	return generation.NewSuccessor(generation.FormatID(rand.Uint64()), stored.storeID, savedRecord, storedRecord), errors.Join(savedErr, storedErr)
+	next := generation.NewSuccessor(generation.FormatID(rand.Uint64()), stored.storeID, savedRecord, storedRecord)
+	return next, errors.Join(savedErr, storedErr)
 }
 
 // replaceGeneration writes next, unless expectedID is set and the store has another generation.

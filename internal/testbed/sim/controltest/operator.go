@@ -11,7 +11,7 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-// RetireNodes does what an operator does about nodes that have ended for good. It repeats the request until it succeeds.
+// RetireNodes does what an operator does about nodes that have ended permanently. It repeats the request until it succeeds.
 func (c *Cluster) RetireNodes(nodes ...*Process) {
 	c.t.Helper()
 	for _, node := range nodes {
