@@ -13,6 +13,10 @@ func TestOpenFindingsKeepTheFailoverDeadline(t *testing.T) {
 	checkOpenFindings(t, "testdata/open")
 }
 
+func TestOpenFindingsRepeatNoMessage(t *testing.T) {
+	checkOpenFindings(t, "testdata/open-data")
+}
+
 func TestOpenFindingsConverge(t *testing.T) {
 	checkOpenFindings(t, "testdata/open-convergence")
 }
