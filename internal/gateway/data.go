@@ -30,7 +30,7 @@ type dataQueue struct {
 	// batchBytes have been passed to the socket since it last drained, and unreportedBytes since the latest receipt.
 	batchBytes, unreportedBytes int
 	// drainTime is when the socket was asked to drain, on the monitor's running clock, or 0.
-	drainTime eventloop.Time
+	drainTime eventloop.RunningTime
 	pacer     dataPacer
 	// isPacing means that a timer will write the next part.
 	isPacing bool

@@ -70,7 +70,8 @@ type Gateway struct {
 	sweepTime, alertBudgetTime eventloop.Time
 	// directoryTime is that of the latest directory request, and replyTime, on the
 	// monitor's running clock, that of the latest heartbeat reply from any node.
-	directoryTime, replyTime eventloop.Time
+	directoryTime eventloop.Time
+	replyTime     eventloop.RunningTime
 	// lookupFailureTime is when a node last could not use the store for a Locate.
 	lookupFailureTime eventloop.Time
 	// statusRequestTime is when the latest heartbeat that a node has answered was sent.

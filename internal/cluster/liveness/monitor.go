@@ -74,7 +74,10 @@ type Peer struct {
 	unanswered []heartbeat
 }
 
-type heartbeat struct{ sendTime, runningTime eventloop.Time }
+type heartbeat struct {
+	sendTime    eventloop.Time
+	runningTime eventloop.RunningTime
+}
 
 // New returns a Monitor that calls handleTick every TickInterval.
 func New(loop *eventloop.Loop, network wire.Network, handleTick func()) *Monitor {
@@ -107,8 +110,8 @@ func (m *Monitor) ListPeers() []*Peer { return m.peers.ListValues() }
 
 // GetRunningTime returns a clock that stops while this process is stalled. A
 // timeout measured on it cannot blame a peer for the process's own pause.
-func (m *Monitor) GetRunningTime() eventloop.Time {
-	return min(m.loop.Now(), m.nextTick).Add(-m.stalledTime)
+func (m *Monitor) GetRunningTime() eventloop.RunningTime {
+	return eventloop.RunningTime(min(m.loop.Now(), m.nextTick).Add(-m.stalledTime))
 }
 
 // HandleReply takes a HeartbeatReply from address.

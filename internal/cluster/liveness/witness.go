@@ -19,7 +19,7 @@ type witnessProbe struct {
 	request   wire.WitnessRequest
 	sendTime  eventloop.Time
 	// deadline is on the monitor's running clock.
-	deadline eventloop.Time
+	deadline eventloop.RunningTime
 	timer    *eventloop.Timer
 }
 

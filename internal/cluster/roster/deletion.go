@@ -15,8 +15,8 @@ type bucketFloor struct {
 // BucketLoss marks the versions in which an absent room may have been lost with the store, although later deletions have raised the floor above them.
 type BucketLoss struct {
 	// Versions is from the bucket's floor before the loss to the loss floor. CreationTime is that of the loss floor.
-	Versions     VersionRange   `json:"versions"`
-	CreationTime eventloop.Time `json:"creationTime"`
+	Versions     VersionRange       `json:"versions"`
+	CreationTime eventloop.WallTime `json:"creationTime"`
 	// DeletedVersions has, by name, the last version of each room from before the loss that was deleted after it.
 	// After a rollback, a later room of that name may have reached a higher one.
 	DeletedVersions map[string]uint64 `json:"deletedVersions,omitempty"`

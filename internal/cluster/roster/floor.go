@@ -27,9 +27,9 @@ var versionOrigin = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // Floor bounds the numbers that some rooms have used. A room that continues above it repeats none of them.
 type Floor struct {
-	Version      uint64         `json:"version"`
-	Epoch        profile.Epoch  `json:"epoch"`
-	CreationTime eventloop.Time `json:"creationTime"`
+	Version      uint64             `json:"version"`
+	Epoch        profile.Epoch      `json:"epoch"`
+	CreationTime eventloop.WallTime `json:"creationTime"`
 }
 
 // Merge returns the Floor that bounds both f and other.

@@ -52,7 +52,7 @@ type Header struct {
 	// RemovalExpiry is the latest Expiry of the room's Removals. The room is not deleted before it.
 	RemovalExpiry storeclock.Time `json:"removalClockExpiry,omitzero"`
 	// CreationTime tells the room from an earlier one of the same name. An older program writes none.
-	CreationTime eventloop.Time `json:"creationTime,omitzero"`
+	CreationTime eventloop.WallTime `json:"creationTime,omitzero"`
 	// UpgradeVersion is the Version of the room's last header in an earlier format, or 0.
 	UpgradeVersion uint64 `json:"upgradeVersion,omitzero"`
 	// UnreportedVersion is the first change whose webhooks may not have been delivered, or 0 if the
@@ -135,7 +135,7 @@ type Change struct {
 	Reason  protocol.LeaveReason `json:"reason,omitempty"`
 	Record  Record               `json:"member"`
 	// Time is the owner's wall time when the change was staged.
-	Time eventloop.Time `json:"time"`
+	Time eventloop.WallTime `json:"time"`
 	// LogTime is that of the header with which it was committed. An older program writes none, and Time stands in for it.
 	LogTime eventloop.Time `json:"logTime,omitzero"`
 }

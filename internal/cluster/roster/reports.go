@@ -10,7 +10,7 @@ import (
 // hasExpired reports whether change may leave the log at h.LogTime. The last reported
 // change stays too, because it tells whether the next join replaces a member.
 func (h Header) hasExpired(change *Change) bool {
-	return h.getLogTime().Sub(cmp.Or(change.LogTime, change.Time)) > Retention && (h.UnreportedVersion == 0 || change.Version+1 < h.UnreportedVersion)
+	return h.getLogTime().Sub(cmp.Or(change.LogTime, eventloop.Time(change.Time))) > Retention && (h.UnreportedVersion == 0 || change.Version+1 < h.UnreportedVersion)
 }
 
 func (h Header) getLogTime() eventloop.Time { return cmp.Or(h.LogTime, h.WriteTime) }

@@ -42,7 +42,7 @@ type AdminRequest struct {
 	// Identity is that of the member.
 	Identity, RequestID string
 	// WallTime is when the gateway received the request, so that a repeated AdminRemove revokes no later token.
-	WallTime eventloop.Time
+	WallTime eventloop.WallTime
 	// RosterVersion is the version that the gateway read after it received the request.
 	// The changes of an earlier delivery of AdminMute or AdminEndRoom follow it in the log.
 	RosterVersion uint64
@@ -102,9 +102,9 @@ type MemberStats struct {
 
 // Takeover records that a node became the owner of a room.
 type Takeover struct {
-	Time          eventloop.Time `json:"time"`
-	Room          string         `json:"room"`
-	Epoch         profile.Epoch  `json:"epoch"`
-	PreviousOwner string         `json:"previousOwner"`
-	IsPlanned     bool           `json:"planned"`
+	Time          eventloop.WallTime `json:"time"`
+	Room          string             `json:"room"`
+	Epoch         profile.Epoch      `json:"epoch"`
+	PreviousOwner string             `json:"previousOwner"`
+	IsPlanned     bool               `json:"planned"`
 }

@@ -32,7 +32,7 @@ func (l *Loop) Now() Time { return l.now }
 
 // GetWallTime returns Now by the host's wall clock, which an operator or NTP may step in either direction.
 // Use it to check a token and to date an event, and never to measure a duration.
-func (l *Loop) GetWallTime() Time { return l.now.Add(l.wallOffset) }
+func (l *Loop) GetWallTime() WallTime { return WallTime(l.now.Add(l.wallOffset)) }
 
 // SetWallOffset tells the loop how far the host's wall clock is ahead of Now.
 func (l *Loop) SetWallOffset(offset time.Duration) { l.wallOffset = offset }

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// Time is an instant in nanoseconds since the Unix epoch. It never decreases
+// Time is an instant on the loop's clock, in nanoseconds since the Unix epoch. It never decreases
 // within one process. The zero value precedes every real instant.
 type Time int64
 
@@ -29,6 +29,28 @@ func (t Time) RoundUp(interval time.Duration) Time {
 
 // ToStandard converts t to a time.Time.
 func (t Time) ToStandard() time.Time { return time.Unix(0, int64(t)) }
+
+// RunningTime is an instant on a clock that stops while the process is stalled. It
+// has a meaning only within one process. The zero value precedes every real instant.
+type RunningTime int64
+
+// Add returns t shifted by duration.
+func (t RunningTime) Add(duration time.Duration) RunningTime { return t + RunningTime(duration) }
+
+// Sub returns the running time from earlier to t.
+func (t RunningTime) Sub(earlier RunningTime) time.Duration { return time.Duration(t - earlier) }
+
+// WallTime is an instant on some host's wall clock, in nanoseconds since the Unix epoch. It may step in either direction.
+type WallTime int64
+
+// Add returns t shifted by duration.
+func (t WallTime) Add(duration time.Duration) WallTime { return t + WallTime(duration) }
+
+// Sub returns the difference of two readings, which includes any step between them.
+func (t WallTime) Sub(earlier WallTime) time.Duration { return time.Duration(t - earlier) }
+
+// ToStandard converts t to a time.Time.
+func (t WallTime) ToStandard() time.Time { return time.Unix(0, int64(t)) }
 
 var processStart = time.Now()
 

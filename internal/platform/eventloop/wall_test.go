@@ -14,7 +14,7 @@ func TestRunnerFollowsStepsOfTheWallClock(t *testing.T) {
 	for _, expected := range []time.Duration{0, 6 * time.Hour, -3 * time.Hour} {
 		step.Store(int64(expected))
 		offsets := make(chan time.Duration)
-		runner.Post(func() { offsets <- runner.Loop.GetWallTime().Sub(runner.Loop.Now()) })
+		runner.Post(func() { offsets <- runner.Loop.GetWallTime().Sub(WallTime(runner.Loop.Now())) })
 		if actual := <-offsets; actual.Round(time.Hour) != expected {
 			t.Errorf("GetWallTime is %s ahead of Now, expected %s", actual, expected)
 		}

@@ -80,7 +80,7 @@ type cascadeResult struct{ nodeCount, takeoverCount, rejoinCount, maxConnectionC
 
 // measureCascade applies inject to the busiest node for 3 s.
 func measureCascade(c *cluster, clients []*client, inject cascadeFault) (result cascadeResult) {
-	startTime, counts := c.Loop.Now(), listParticipantCounts(c)
+	startTime, counts := c.Loop.GetWallTime(), listParticipantCounts(c)
 	for _, node := range c.Nodes {
 		node.ConnectionCount = 0
 	}

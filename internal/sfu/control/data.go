@@ -49,7 +49,7 @@ type senderState struct {
 	// skippedSequence precedes the first message that the sender still repeats.
 	skippedSequence uint32
 	// gapTime is when a message without FirstPending first followed a gap, on the monitor's running clock, or 0.
-	gapTime eventloop.Time
+	gapTime eventloop.RunningTime
 	// minAttempt, if it is not 0, is the lowest Attempt of a connection that was opened after restartSender.
 	minAttempt uint32
 	// isRestarted means that the next message is the first of such a connection.

@@ -22,7 +22,7 @@ const (
 type payloadCache struct {
 	datalog.PayloadCache
 	// useTime is when the node last held the room or was sent a payload.
-	useTime eventloop.Time
+	useTime eventloop.RunningTime
 }
 
 func (d *nodeData) getCache(room string) *datalog.PayloadCache {

@@ -44,8 +44,8 @@ type gatewayLink struct {
 	attachments sorted.Map[uint64, *attachment]
 	data        gatewayData
 	verdicts    detector.GatewayVerdicts
-	// The times are on the monitor's running clock.
-	receiveTime, announcementTime eventloop.Time
+
+	receiveTime, announcementTime eventloop.RunningTime
 }
 
 // attachment is one client connection. Its member is nil until the Attach is accepted.

@@ -25,9 +25,9 @@ type observedStore struct {
 	relay   *storeRelay
 	monitor *liveness.Monitor
 	// failureTime and delayTime, that of the latest failure or late reply, are on the monitor's running clock.
-	failureTime, delayTime eventloop.Time
+	failureTime, delayTime eventloop.RunningTime
 	// resultTime, on the same clock, is that of the latest result. outageDuration sums the intervals that have ended in a failure, until creditOutage takes it.
-	resultTime     eventloop.Time
+	resultTime     eventloop.RunningTime
 	outageDuration time.Duration
 }
 

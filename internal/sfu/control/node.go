@@ -107,7 +107,7 @@ type Node struct {
 	inputTime, gatewayInputTime eventloop.Time
 	// gatewayLossTime is when no gateway last reached this node, and servedTime when it was
 	// last not alone in that. Both are on the monitor's running clock.
-	gatewayLossTime, servedTime eventloop.Time
+	gatewayLossTime, servedTime eventloop.RunningTime
 	startTime                   eventloop.Time
 	// hasRegistered means that the store has had the record of self. Before that, the node claims no room.
 	isRegistering, hasRegistered bool

@@ -30,7 +30,7 @@ type storePath struct {
 	// failureStartTime is that of the first failure since the latest reply, or 0.
 	failureStartTime, replyTime eventloop.Time
 	// peerProofTime is when, on the monitor's running clock, a peer was first seen to reach the store since failureStartTime, or 0.
-	peerProofTime eventloop.Time
+	peerProofTime eventloop.RunningTime
 	// isIsolated means that the store serves other nodes, and not this one.
 	isIsolated, isProbing bool
 }

@@ -30,7 +30,7 @@ const (
 // claimProbe is the state of those writes.
 type claimProbe struct {
 	// startTime is that of the latest, on the monitor's running clock.
-	startTime eventloop.Time
+	startTime eventloop.RunningTime
 	isWriting bool
 }
 

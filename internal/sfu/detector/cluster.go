@@ -24,7 +24,7 @@ type Gateway struct {
 	// HasExited means that the connection closed sooner than a silence would have closed it.
 	IsBroken, HasExited bool
 	// ReceiveTime is that of its latest message, on the running clock.
-	ReceiveTime eventloop.Time
+	ReceiveTime eventloop.RunningTime
 	// Verdicts lasts as long as the link.
 	Verdicts *GatewayVerdicts
 }
@@ -41,9 +41,9 @@ type Cluster struct {
 	ListGateways func() []Gateway
 
 	// receiveTime is that of the latest message from any process, on the running clock.
-	receiveTime eventloop.Time
+	receiveTime eventloop.RunningTime
 	// backoffEndTime is until when, on that clock, a peer may seem silent because this node was cut off.
-	backoffEndTime eventloop.Time
+	backoffEndTime eventloop.RunningTime
 	// clientSilenceTime is that of the latest RecordClientSilence.
 	clientSilenceTime eventloop.Time
 }
@@ -73,13 +73,13 @@ func (c *Cluster) MayBePartitioned() bool {
 }
 
 // IsGatewaySilent reports whether a heartbeat is overdue from a gateway that was last heard at receiveTime, and is one of gatewayCount.
-func IsGatewaySilent(now, receiveTime eventloop.Time, gatewayCount int) bool {
+func IsGatewaySilent(now, receiveTime eventloop.RunningTime, gatewayCount int) bool {
 	period := min(time.Duration(max(gatewayCount, MaxUnscheduledGateways))*SlotInterval, MaxSlotPeriod)
 	return now.Sub(receiveTime) > period+GatewayDelay
 }
 
 // FindSilentGateways returns when the latest gateway to fall silent was last heard, and when the latest to exit was. Either may be 0.
-func (c *Cluster) FindSilentGateways() (silenceTime, exitTime eventloop.Time) {
+func (c *Cluster) FindSilentGateways() (silenceTime, exitTime eventloop.RunningTime) {
 	gateways := c.ListGateways()
 	for _, gateway := range gateways {
 		if gateway.HasExited {
@@ -92,7 +92,7 @@ func (c *Cluster) FindSilentGateways() (silenceTime, exitTime eventloop.Time) {
 }
 
 // FindGatewayLoss returns the later result of FindSilentGateways. A firewall that resets connections makes a partition look like an exit.
-func (c *Cluster) FindGatewayLoss() eventloop.Time {
+func (c *Cluster) FindGatewayLoss() eventloop.RunningTime {
 	silenceTime, exitTime := c.FindSilentGateways()
 	return max(silenceTime, exitTime)
 }

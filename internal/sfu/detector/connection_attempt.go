@@ -19,7 +19,7 @@ const (
 // ConnectionAttempt is the state of a session whose client has answered, and has not reached the owner.
 type ConnectionAttempt struct {
 	// startTime is when that was first seen, and standbyTime when a standby was first seen to reach the client, or 0.
-	startTime, standbyTime eventloop.Time
+	startTime, standbyTime eventloop.RunningTime
 	isReported             bool
 }
 
@@ -48,7 +48,7 @@ const (
 )
 
 // Advance takes an observation at now, on the running clock.
-func (a *ConnectionAttempt) Advance(now eventloop.Time, observation AttemptObservation) AttemptVerdict {
+func (a *ConnectionAttempt) Advance(now eventloop.RunningTime, observation AttemptObservation) AttemptVerdict {
 	switch {
 	case a.startTime == 0:
 		a.startTime = now

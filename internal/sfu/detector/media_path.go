@@ -29,7 +29,7 @@ const (
 // MediaPath holds a node's findings about its own path to the clients.
 type MediaPath struct {
 	loop           *eventloop.Loop
-	getRunningTime func() eventloop.Time
+	getRunningTime func() eventloop.RunningTime
 	logger         *slog.Logger
 	// inbound watches all datagrams, and outbound only those that acknowledge the node's own.
 	inbound, outbound silenceDetector
@@ -63,7 +63,7 @@ type mediaFault struct {
 }
 
 // NewMediaPath returns a MediaPath without findings. getRunningTime reads a clock that stops while the process is stalled.
-func NewMediaPath(loop *eventloop.Loop, getRunningTime func() eventloop.Time, logger *slog.Logger) *MediaPath {
+func NewMediaPath(loop *eventloop.Loop, getRunningTime func() eventloop.RunningTime, logger *slog.Logger) *MediaPath {
 	return &MediaPath{loop: loop, getRunningTime: getRunningTime, logger: logger}
 }
 

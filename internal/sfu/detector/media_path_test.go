@@ -17,7 +17,8 @@ import (
 
 func newMediaPath() (*detector.MediaPath, *eventloop.Loop) {
 	loop := eventloop.New(startTime)
-	return detector.NewMediaPath(loop, loop.Now, slog.New(slog.DiscardHandler)), loop
+	getRunningTime := func() eventloop.RunningTime { return eventloop.RunningTime(loop.Now()) }
+	return detector.NewMediaPath(loop, getRunningTime, slog.New(slog.DiscardHandler)), loop
 }
 
 func TestSilenceNeedsSessionsAndMissingPackets(t *testing.T) {
@@ -132,7 +133,7 @@ func TestConnectionAttemptEverySecond(t *testing.T) {
 		var actual verdicts
 		_, loop := newMediaPath()
 		for range expected {
-			actual = append(actual, attempt.Advance(loop.Now(), observation))
+			actual = append(actual, attempt.Advance(eventloop.RunningTime(loop.Now()), observation))
 			loop.RunFor(time.Second)
 		}
 		if !slices.Equal(actual, expected) {

@@ -62,7 +62,7 @@ type OwnerWatch struct {
 	storeRequestTime eventloop.Time
 	isReadingStore   bool
 	// successionTimes holds, by address and on the monitor's running clock, when each first standby last sent the snapshot of a room that it took from the owner.
-	successionTimes sorted.Map[string, eventloop.Time]
+	successionTimes sorted.Map[string, eventloop.RunningTime]
 }
 
 // NewOwnerWatch starts to watch the owner whose heartbeats peer describes.

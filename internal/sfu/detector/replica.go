@@ -32,9 +32,9 @@ type Replica struct {
 	// checkTime and responseTime are those of the latest check of the clients, and of their latest response.
 	checkTime, responseTime eventloop.Time
 	// failureTime is when the owner was found to have failed, on the monitor's running clock, or 0.
-	failureTime eventloop.Time
+	failureTime eventloop.RunningTime
 	// storeReturnTime is since when the store has answered after the grant expired, on the same clock, or 0.
-	storeReturnTime eventloop.Time
+	storeReturnTime eventloop.RunningTime
 	// isAwaitingProof means that the room has no media, and its owner seems to have failed.
 	isAwaitingProof, isReadingHeader bool
 }

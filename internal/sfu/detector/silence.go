@@ -28,15 +28,15 @@ const (
 type silenceDetector struct {
 	packetCount, sentCount uint64
 	// The times are on the monitor's running clock.
-	arrivalTime, nextCheckTime, quietUntil, memoryEndTime eventloop.Time
+	arrivalTime, nextCheckTime, quietUntil, memoryEndTime eventloop.RunningTime
 	// sendTime is when the oldest media that may be unacknowledged was sent, or 0.
-	sendTime          eventloop.Time
+	sendTime          eventloop.RunningTime
 	packetInterval    time.Duration
 	hasSilentSessions bool
 }
 
 // handleCounts takes the workers' totals of such datagrams, and of the sent packets that cause them.
-func (d *silenceDetector) handleCounts(now eventloop.Time, packetCount, sentCount uint64) {
+func (d *silenceDetector) handleCounts(now eventloop.RunningTime, packetCount, sentCount uint64) {
 	hasSent := sentCount > d.sentCount
 	d.sentCount = sentCount
 	if packetCount > d.packetCount {
@@ -55,7 +55,7 @@ func (d *silenceDetector) handleCounts(now eventloop.Time, packetCount, sentCoun
 	}
 }
 
-func (d *silenceDetector) isOverdue(now eventloop.Time) bool {
+func (d *silenceDetector) isOverdue(now eventloop.RunningTime) bool {
 	if d.sendTime != 0 {
 		timeout := min(max(time.Duration(ackIntervalFactor*float64(d.packetInterval)), minSilence), maxAckSilence)
 		return now.Sub(d.sendTime) >= timeout
@@ -64,7 +64,7 @@ func (d *silenceDetector) isOverdue(now eventloop.Time) bool {
 }
 
 // advanceCheck returns true if the clients must be checked now, so that one that merely has nothing to send ends the silence.
-func (d *silenceDetector) advanceCheck(now eventloop.Time, hasSessions func() bool) bool {
+func (d *silenceDetector) advanceCheck(now eventloop.RunningTime, hasSessions func() bool) bool {
 	if now < d.nextCheckTime || !d.isOverdue(now) {
 		return false
 	}

@@ -37,7 +37,7 @@ type Renewer struct {
 	address string
 	// suspicionTime is since when a peer and a gateway have both been lost, or 0, and
 	// evidenceTime when that was last seen. The times are on the monitor's running clock.
-	suspicionTime, evidenceTime, writeTime eventloop.Time
+	suspicionTime, evidenceTime, writeTime eventloop.RunningTime
 	isWriting, mayBeStored                 bool
 }
 
@@ -47,11 +47,11 @@ func NewRenewer(target store.Store, address string) *Renewer {
 }
 
 // GetSuspicionTime returns since when the node has seen the signs of a partition, or 0.
-func (r *Renewer) GetSuspicionTime() eventloop.Time { return r.suspicionTime }
+func (r *Renewer) GetSuspicionTime() eventloop.RunningTime { return r.suspicionTime }
 
 // Advance writes or deletes the key if that is due at now, which is on the running clock.
 // The caller calls it twice in each RenewalInterval.
-func (r *Renewer) Advance(now eventloop.Time, node NodeState) {
+func (r *Renewer) Advance(now eventloop.RunningTime, node NodeState) {
 	switch {
 	case node.SeesPartition:
 		r.suspicionTime, r.evidenceTime = cmp.Or(r.suspicionTime, now), now

@@ -41,7 +41,7 @@ type Config struct {
 	Logger *slog.Logger
 	Room   string
 	// GetRunningTime is a clock that stops while the process is stalled.
-	GetRunningTime func() eventloop.Time
+	GetRunningTime func() eventloop.RunningTime
 	GetGeneration  func() string
 	// PostEvent makes one attempt, and later calls done on Loop. If it is nil, the room has no events.
 	PostEvent func(event Event, done func(isRetryable bool, err error))
@@ -67,7 +67,7 @@ type Outbox struct {
 type queuedEvent struct {
 	Event
 	// queueTime is from Config.GetRunningTime, so a pause of this node uses up no retries.
-	queueTime eventloop.Time
+	queueTime eventloop.RunningTime
 }
 
 // Open queues the events that earlier owners may not have delivered.

@@ -37,7 +37,8 @@ func claimRoom(target memstore.Client, failure error) *testOwner {
 	o.writer.HandleCommit = o.AddChanges
 	o.Open(outbox.Config{
 		Loop: loop, Logger: slog.New(slog.DiscardHandler), Room: "room", Counters: &o.counters,
-		GetRunningTime: loop.Now, GetGeneration: func() string { return "1" },
+		GetRunningTime: func() eventloop.RunningTime { return eventloop.RunningTime(loop.Now()) },
+		GetGeneration:  func() string { return "1" },
 		PostEvent: func(event outbox.Event, done func(bool, error)) {
 			o.attempts = append(o.attempts, event)
 			done(true, o.failure)

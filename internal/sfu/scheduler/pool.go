@@ -34,7 +34,7 @@ type Config struct {
 	Loop    *eventloop.Loop
 	Workers mediaplane.Workers
 	// GetRunningTime reads a clock that stops while the process is stalled.
-	GetRunningTime func() eventloop.Time
+	GetRunningTime func() eventloop.RunningTime
 	// MaxParticipants is the admission limit; 0 derives it from the worker count.
 	MaxParticipants int
 	// EgressLimit caps the node's total egress; 0 means no limit.
@@ -64,11 +64,12 @@ type Usage struct {
 type Pool struct {
 	config Config
 	// replies holds each worker's latest reply, and measured those of measureTime.
-	replies, measured           []mediaplane.ProbeReply
-	measureTime                 eventloop.Time
-	probeSequence               uint64
-	probeTime, probeRunningTime eventloop.Time
-	outstandingCount            int
+	replies, measured []mediaplane.ProbeReply
+	measureTime       eventloop.Time
+	probeSequence     uint64
+	probeTime         eventloop.Time
+	probeRunningTime  eventloop.RunningTime
+	outstandingCount  int
 	// isMeasurementDue means that a measurement waits for a late probe. On a saturated node one is nearly always outstanding.
 	isMeasurementDue bool
 	// heldReplies holds, by sender, the latest heartbeat that waits for an overdue probe.

@@ -34,7 +34,8 @@ func (w *fakeWorkers) Send(workerIndex int, command mediaplane.Command) {
 
 func newPool(workerCount int) (*scheduler.Pool, *fakeWorkers, *eventloop.Loop) {
 	loop, workers := eventloop.New(startTime), &fakeWorkers{make([]int, workerCount)}
-	return scheduler.NewPool(scheduler.Config{Loop: loop, Workers: workers, GetRunningTime: loop.Now}), workers, loop
+	getRunningTime := func() eventloop.RunningTime { return eventloop.RunningTime(loop.Now()) }
+	return scheduler.NewPool(scheduler.Config{Loop: loop, Workers: workers, GetRunningTime: getRunningTime}), workers, loop
 }
 
 func TestSessionsAreAssignedToWorkers(t *testing.T) {

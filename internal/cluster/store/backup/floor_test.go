@@ -51,7 +51,7 @@ func TestRestoreRaisesBackupFloorThatTheFileContains(t *testing.T) {
 // restoreTwice restores one file at an interval of a minute. Its room's version is ahead of the clock.
 func restoreTwice(t *testing.T) (first, second roster.Floor) {
 	t.Helper()
-	header := roster.Header{Room: "call", Version: 1 << 30, CreationTime: eventloop.Time(time.Now().UnixNano())}
+	header := roster.Header{Room: "call", Version: 1 << 30, CreationTime: eventloop.WallTime(time.Now().UnixNano())}
 	values := map[string][]byte{schema.GetHeaderKey(header.Room): schema.Encode(schema.BaseFormat, header)}
 	first = restoreFloor(t, values)
 	time.Sleep(time.Minute)

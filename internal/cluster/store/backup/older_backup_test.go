@@ -14,7 +14,7 @@ import (
 func restoreNewerAndOlder(t *testing.T, backupDelay time.Duration) {
 	t.Helper()
 	newBackup := func(version uint64) map[string][]byte {
-		header := roster.Header{Room: "call", Version: version, CreationTime: eventloop.Time(time.Now().UnixNano())}
+		header := roster.Header{Room: "call", Version: version, CreationTime: eventloop.WallTime(time.Now().UnixNano())}
 		return map[string][]byte{schema.GetHeaderKey(header.Room): schema.Encode(schema.BaseFormat, header)}
 	}
 	time.Sleep(time.Until(time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)))
