@@ -25,6 +25,20 @@ clients need new sessions. Closing the room as soon as the store showed the drop
 `search --requests`, seed 15 (1.5 s): the store had reconnected 0.4 s before the owner. So it forwards for up to
 2 s more, until the owner's dismissal arrives.
 
+The rule also made a race matter. An owner that a partition of 700 ms had cut off staged the drop of its standbys, and
+that committed at the heal, before the new owner repeated its claim. In 40 seeds of
+`TestShortPartitionMovesNoRoomToTheZoneThatWasCutOff`'s scenario:
+
+| Version | Spurious takeovers | Rejoins |
+|---|---|---|
+| Release | 0 (6 with 650 ms) | 0 |
+| Rule A | 69 | 200 |
+| A drop waits until the store has worked for 0.7 s | 53 | 0 |
+| The wait for TCP's backoff gets 300 ms more | 12 | 0 |
+| Replies that waited in the partition do not restart that wait | 0, for six lengths from 450 to 1,500 ms | 0 |
+
+The last two were faults of the detector. The early drop had hidden them, by releasing the cut-off standbys.
+
 Rules A and C could not land before B and D. The old data log relied on the dropped grant's claim, and a removal that
 the client has acknowledged is true only if no cut-off holder confirms a resume.
 

@@ -85,7 +85,7 @@ func TestDroppedStandbyNeverClaimsAndItsClientsRejoin(t *testing.T) {
 				header := c.ReadHeader(room)
 				owner, standby := cutOffStandby(c, isReset)
 				waitForMedia(t, c, time.Second, clients, owner)
-				c.WaitUntil(time.Second, "the standby is dropped", func() bool { return !c.HasGrant(room, standby) })
+				c.WaitUntil(2*time.Second, "the standby is dropped", func() bool { return !c.HasGrant(room, standby) })
 				heal(c, standby)
 				timeout := time.Second
 				if name == "store" {

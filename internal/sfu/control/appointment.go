@@ -25,8 +25,7 @@ func (r *room) getLiveStandby() *standbyLink {
 	return nil
 }
 
-// checkStandbys appoints standbys for the vacant ranks, and in place of dispensable
-// ones.
+// checkStandbys appoints standbys for the vacant ranks, and in place of dispensable ones.
 func (r *room) checkStandbys() {
 	r.cancelFailedReplacement()
 	var kept []*standbyLink
@@ -146,12 +145,15 @@ func (r *room) appointStandbys(kept []*standbyLink, nodes ...*registry.Node) {
 	for index, link := range r.appointed {
 		grants[index] = link.Grant
 	}
-	r.writer.StageStandbys(grants[0], grants[1])
 	r.updateStandbyLoads()
-	r.writer.RunAfterCommit(func() {
-		if !r.isClosed {
-			r.installStandbys()
-		}
+	dropped := slices.DeleteFunc(slices.Clone(r.standbys), func(link *standbyLink) bool { return slices.Contains(kept, link) })
+	r.runAfterClaimWindow(dropped, func() {
+		r.writer.StageStandbys(grants[0], grants[1])
+		r.writer.RunAfterCommit(func() {
+			if !r.isClosed {
+				r.installStandbys()
+			}
+		})
 	})
 }
 

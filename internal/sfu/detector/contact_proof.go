@@ -8,8 +8,8 @@ import "cmp"
 // advanceContactProof looks for that proof, and reads the store if nothing else gives it.
 func (w *OwnerWatch) advanceContactProof() {
 	c, now := w.cluster, w.cluster.Loop.Now()
-	if w.doubtTime <= w.peer.AnsweredTime {
-		w.doubtTime, w.proofTime = now, 0
+	if w.doubtTime == 0 {
+		w.doubtTime, w.proofTime, w.answeredTime = now, 0, w.peer.AnsweredTime
 	}
 	if c.Monitor.GetRunningTime() < c.backoffEndTime {
 		return
@@ -33,7 +33,7 @@ func (w *OwnerWatch) hasContactProof() bool {
 		return false
 	}
 	return w.proofTime.Sub(w.doubtTime) <= MaxProofDelay+c.Monitor.GetMaxRoundTrip() ||
-		c.Loop.Now().Sub(w.proofTime) >= min(w.proofTime.Sub(w.peer.AnsweredTime), MaxBackoffPeriod)
+		c.Loop.Now().Sub(w.proofTime) >= min(w.proofTime.Sub(w.answeredTime)+backoffMargin, MaxBackoffPeriod)
 }
 
 // mayBeCutOff reports whether a partition around this node's zone could explain the owner's silence. Of two zones,

@@ -57,7 +57,8 @@ type OwnerWatch struct {
 	// majorityTime is that of the latest request that another zone or the store has answered, and storeTime that of the latest that the store has.
 	majorityTime, storeTime eventloop.Time
 	// doubtTime is when such a proof was first needed in the present silence, and proofTime when it first held, or 0.
-	doubtTime, proofTime eventloop.Time
+	// The silence began after answeredTime, and lasts while replies that waited in a partition arrive.
+	doubtTime, proofTime, answeredTime eventloop.Time
 	// storeRequestTime is that of the read in flight, if isReadingStore.
 	storeRequestTime eventloop.Time
 	isReadingStore   bool
@@ -113,6 +114,9 @@ func (w *OwnerWatch) Advance(store StoreState) iter.Seq2[mediaplane.RoomKey, Ver
 
 func (w *OwnerWatch) collectEvidence() ownerEvidence {
 	isSuspected := w.peer.IsDown(InquiryDelay)
+	if !isSuspected {
+		w.doubtTime = 0
+	}
 	if isSuspected && w.cluster.Loop.Now().Sub(w.inquiryTime) >= inquiryInterval {
 		w.askWitnesses()
 	}
