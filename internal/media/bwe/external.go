@@ -66,7 +66,7 @@ func (e *BacklogEstimator) handleExternalDelay(now eventloop.Time) {
 
 // classifyDelay fits both causes to the gaps between the latest packets.
 func (m *meter) classifyDelay() delayCause {
-	if m.runLength < minSpacingCount {
+	if m.waitedCount < minSpacingCount {
 		return causeUnknown
 	}
 	var gapCount, byteCount int
@@ -99,7 +99,7 @@ func (m *meter) classifyDelay() delayCause {
 
 // iterateWaitingPairs yields the latest packets that waited, each with its predecessor, unless a loss separates them.
 func (m *meter) iterateWaitingPairs(yield func(packet, previous *arrival) bool) {
-	for age := range min(m.runLength, maxSpacingCount) {
+	for age := range min(m.waitedCount, maxSpacingCount) {
 		if packet := m.getArrival(age); packet.lostBytes == 0 && !yield(packet, m.getArrival(age+1)) {
 			return
 		}
