@@ -72,13 +72,15 @@ func (c *Cluster) MayBePartitioned() bool {
 	return slices.ContainsFunc(c.Monitor.ListPeers(), isSilent) && c.FindGatewayLoss() != 0
 }
 
-// IsGatewaySilent reports whether a heartbeat is overdue from a gateway that was last heard at receiveTime, and is one of gatewayCount.
+// IsGatewaySilent reports whether a heartbeat is overdue from a gateway that was last heard
+// at receiveTime, and is one of gatewayCount.
 func IsGatewaySilent(now, receiveTime eventloop.RunningTime, gatewayCount int) bool {
 	period := min(time.Duration(max(gatewayCount, MaxUnscheduledGateways))*SlotInterval, MaxSlotPeriod)
 	return now.Sub(receiveTime) > period+GatewayDelay
 }
 
-// FindSilentGateways returns when the latest gateway to fall silent was last heard, and when the latest to exit was. Either may be 0.
+// FindSilentGateways returns when the latest gateway to fall silent was last heard, and when
+// the latest to exit was. Either may be 0.
 func (c *Cluster) FindSilentGateways() (silenceTime, exitTime eventloop.RunningTime) {
 	gateways := c.ListGateways()
 	for _, gateway := range gateways {
@@ -91,13 +93,15 @@ func (c *Cluster) FindSilentGateways() (silenceTime, exitTime eventloop.RunningT
 	return silenceTime, exitTime
 }
 
-// FindGatewayLoss returns the later result of FindSilentGateways. A firewall that resets connections makes a partition look like an exit.
+// FindGatewayLoss returns the later result of FindSilentGateways. A firewall that resets
+// connections makes a partition look like an exit.
 func (c *Cluster) FindGatewayLoss() eventloop.RunningTime {
 	silenceTime, exitTime := c.FindSilentGateways()
 	return max(silenceTime, exitTime)
 }
 
-// hasLostGatewayWith reports whether some gateway has not been heard since peer fell silent, give or take a tick, and was until shortly before.
+// hasLostGatewayWith reports whether some gateway has not been heard since peer fell silent,
+// give or take a tick, and was until shortly before.
 func (c *Cluster) hasLostGatewayWith(peer *liveness.Peer) bool {
 	return slices.ContainsFunc(c.ListGateways(), func(gateway Gateway) bool {
 		lead := c.Monitor.GetRunningTime().Sub(gateway.ReceiveTime) - peer.GetDelay()
@@ -132,7 +136,8 @@ func (c *Cluster) countZones() int {
 	return len(zones)
 }
 
-// ReachesMajority reports whether this node and the peers that it reaches cover more than half of the zones, or of the nodes if there is one zone.
+// ReachesMajority reports whether this node and the peers that it reaches cover more than
+// half of the zones, or of the nodes if there is one zone.
 func (c *Cluster) ReachesMajority(isReached func(*liveness.Peer) bool) bool {
 	peers := c.Monitor.ListPeers()
 	isZoneReached, reachedCount := map[string]bool{c.Zone: true}, 1

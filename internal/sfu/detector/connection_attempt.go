@@ -7,7 +7,8 @@ import (
 )
 
 const (
-	// A session that has not connected for unconnectedTimeout, on a node that hears no client, is replaced by one that lists the standbys.
+	// A session that has not connected for unconnectedTimeout, on a node that hears no client,
+	// is replaced by one that lists the standbys.
 	// That precedes the SDKs' own timeouts. A shorter one restarts the first connection of a slow client.
 	unconnectedTimeout = 3 * time.Second
 	// lostPathTimeout is the same on any node, for a member that has had media there. It exceeds the SDKs' own timeouts.

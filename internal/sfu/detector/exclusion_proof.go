@@ -24,7 +24,8 @@ func (w *OwnerWatch) requestExclusionProof() {
 	}
 }
 
-// hasExclusionProof reports whether the store answers this node, no gateway reaches the owner, or this node is in a majority without it.
+// hasExclusionProof reports whether the store answers this node, no gateway reaches the
+// owner, or this node is in a majority without it.
 func (w *OwnerWatch) hasExclusionProof() bool {
 	contactTime := w.peer.GetContactTime()
 	return w.isRecent(w.storeTime) || w.cluster.haveAllGatewaysLost(w.peer.Address, contactTime) ||

@@ -10,7 +10,8 @@ import (
 // GatewayVerdicts holds one gateway's verdicts on nodes. The zero value is empty.
 type GatewayVerdicts struct{ byAddress map[string]gatewayVerdict }
 
-// gatewayVerdict holds the time of the latest witness request about one node, and the latest answer with the time of its request.
+// gatewayVerdict holds the time of the latest witness request about one node, and the latest
+// answer with the time of its request.
 type gatewayVerdict struct {
 	requestTime, verdictTime eventloop.Time
 	verdict                  wire.Verdict
@@ -24,7 +25,8 @@ func (v *GatewayVerdicts) HandleReply(reply *wire.WitnessReply) {
 	}
 }
 
-// requestGatewayVerdicts asks each gateway about the node at address, unless it has recently been asked, and since startTime.
+// requestGatewayVerdicts asks each gateway about the node at address, unless it has recently
+// been asked, and since startTime.
 func (c *Cluster) requestGatewayVerdicts(address string, startTime eventloop.Time) {
 	now := c.Loop.Now()
 	for _, gateway := range c.ListGateways() {
@@ -40,11 +42,13 @@ func (c *Cluster) requestGatewayVerdicts(address string, startTime eventloop.Tim
 	}
 }
 
-// haveAllGatewaysLost reports whether there are gateways, and each has recently, and since startTime, failed to reach the node at address.
+// haveAllGatewaysLost reports whether there are gateways, and each has recently, and since
+// startTime, failed to reach the node at address.
 func (c *Cluster) haveAllGatewaysLost(address string, startTime eventloop.Time) bool {
 	gateways := c.ListGateways()
 	return len(gateways) > 0 && !slices.ContainsFunc(gateways, func(gateway Gateway) bool {
 		entry := gateway.Verdicts.byAddress[address]
-		return entry.verdictTime < startTime || c.Loop.Now().Sub(entry.verdictTime) >= EvidenceLifetime || entry.verdict < wire.VerdictSilent
+		return entry.verdictTime < startTime || c.Loop.Now().Sub(entry.verdictTime) >= EvidenceLifetime ||
+			entry.verdict < wire.VerdictSilent
 	})
 }

@@ -50,7 +50,8 @@ type mediaFault struct {
 	// beyond acknowledgementCount then ends the fault.
 	isUnreachable, isSilent bool
 	acknowledgementCount    uint64
-	// hasSizeLimit means that large packets are lost in direction. Checks are small, so only a large packet or expiryTime ends that fault.
+	// hasSizeLimit means that large packets are lost in direction. Checks are small, so only a
+	// large packet or expiryTime ends that fault.
 	hasSizeLimit bool
 	direction    forwarder.Direction
 	// isOutOfService means that enough peers have no fault for this node to give up its rooms.
@@ -76,7 +77,8 @@ func (p *MediaPath) IsUnreliable() bool { return p.HasFault() || p.loop.Now() < 
 // IsOutOfService reports whether the node must give up its rooms for its fault.
 func (p *MediaPath) IsOutOfService() bool { return p.fault.isOutOfService }
 
-// ShouldMoveTo reports whether a room leaves for a healthy standby with load. A full one is better than no media, and worse than lossy media.
+// ShouldMoveTo reports whether a room leaves for a healthy standby with load. A full one is
+// better than no media, and worse than lossy media.
 func (p *MediaPath) ShouldMoveTo(load wire.Load) bool {
 	return p.fault.isOutOfService && (p.fault.isUnreachable || load.GetFreeCount() >= 0)
 }
@@ -91,7 +93,8 @@ func (p *MediaPath) AdvanceFault(peers []*liveness.Peer) {
 	fault.isOutOfService = p.HasFault() && isSettled && areMostPeersHealthy(peers)
 }
 
-// areMostPeersHealthy reports whether at least one, and at least half, of the peers that could take rooms have no media fault.
+// areMostPeersHealthy reports whether at least one, and at least half, of the peers that
+// could take rooms have no media fault.
 func areMostPeersHealthy(peers []*liveness.Peer) bool {
 	healthyCount, faultyCount := 0, 0
 	for _, peer := range peers {

@@ -49,12 +49,14 @@ type OwnerWatch struct {
 	startTime eventloop.Time
 
 	inquiryTime eventloop.Time
-	// These are the first and the latest client check during the owner's media silence, and when the responses sufficed, or 0.
+	// These are the first and the latest client check during the owner's media silence, and when
+	// the responses sufficed, or 0.
 	silenceCheckStartTime, silenceCheckTime, silenceResponseTime eventloop.Time
 	responseCount                                                int
 	// verdictTimes holds, by verdict, the request time of the latest one.
 	verdictTimes [wire.VerdictClosed + 1]eventloop.Time
-	// majorityTime is that of the latest request that another zone or the store has answered, and storeTime that of the latest that the store has.
+	// majorityTime is that of the latest request that another zone or the store has answered,
+	// and storeTime that of the latest that the store has.
 	majorityTime, storeTime eventloop.Time
 	// doubtTime is when such a proof was first needed in the present silence, and proofTime when it first held, or 0.
 	// The silence began after answeredTime, and lasts while replies that waited in a partition arrive.
@@ -62,7 +64,8 @@ type OwnerWatch struct {
 	// storeRequestTime is that of the read in flight, if isReadingStore.
 	storeRequestTime eventloop.Time
 	isReadingStore   bool
-	// successionTimes holds, by address and on the monitor's running clock, when each first standby last sent the snapshot of a room that it took from the owner.
+	// successionTimes holds, by address and on the monitor's running clock, when each first
+	// standby last sent the snapshot of a room that it took from the owner.
 	successionTimes sorted.Map[string, eventloop.RunningTime]
 }
 

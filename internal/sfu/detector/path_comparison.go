@@ -10,20 +10,25 @@ import (
 )
 
 const (
-	// An owner compares its paths with the standbys' when it loses minSuspiciousLoss of all that it sends, or half of its clients do in either direction.
+	// An owner compares its paths with the standbys' when it loses minSuspiciousLoss of all that
+	// it sends, or half of its clients do in either direction.
 	minSuspiciousLoss = 0.09
 	// minLostCount, in one measurement, keeps the loss of calls that have ended from counting.
 	minLostCount = 0.5
 	// maxMeasuredCount is the number of clients in one round.
 	maxMeasuredCount = 16
-	// A path is worse than another if it loses minExcessLoss probes more than twice as many. That holds for 96% of paths with 25% loss.
+	// A path is worse than another if it loses minExcessLoss probes more than twice as many.
+	// That holds for 96% of paths with 25% loss.
 	minExcessLoss = 4
-	// confirmationCount rounds in a row must find a fault. One round can meet a burst of loss, or the end of a client's outage.
+	// confirmationCount rounds in a row must find a fault. One round can meet a burst of loss,
+	// or the end of a client's outage.
 	confirmationCount = 2
-	// roundTimeout allows for the standbys' reports, and roundInterval is the pause after a round that needs no confirmation.
+	// roundTimeout allows for the standbys' reports, and roundInterval is the pause after a
+	// round that needs no confirmation.
 	roundTimeout  = mediaplane.PathMeasurementDuration + 1500*time.Millisecond
 	roundInterval = 5 * time.Second
-	// MaxComparedDemand is the share of its CPU from which a node's own load can cause loss, and its rooms would overload the standbys too.
+	// MaxComparedDemand is the share of its CPU from which a node's own load can cause loss, and
+	// its rooms would overload the standbys too.
 	MaxComparedDemand = 0.85
 )
 
@@ -103,7 +108,8 @@ func (p *MediaPath) AdvanceComparison(loss LossObservation) Round {
 	}
 }
 
-// GetStandbyIndex returns which of a room's standbyCount standbys the next OwnerRound uses. They take turns, since one may have the same fault.
+// GetStandbyIndex returns which of a room's standbyCount standbys the next OwnerRound uses.
+// They take turns, since one may have the same fault.
 func (p *MediaPath) GetStandbyIndex(standbyCount int) int {
 	return p.comparison.clearCount % standbyCount
 }
@@ -126,7 +132,8 @@ func (p *MediaPath) StartRound(rooms [][]PathTarget) []PathTarget {
 	return targets
 }
 
-// selectTargets returns up to maxMeasuredCount elements of rooms, one of each room in turn, so that a large room does not decide alone.
+// selectTargets returns up to maxMeasuredCount elements of rooms, one of each room in turn,
+// so that a large room does not decide alone.
 func selectTargets(rooms [][]PathTarget) (selected []PathTarget) {
 	for index := range maxMeasuredCount {
 		for _, room := range rooms {

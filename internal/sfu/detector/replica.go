@@ -101,7 +101,8 @@ func (r *Replica) hasTurn() bool {
 func (r *Replica) isSnapshotAwaited() bool {
 	monitor, successionTime := r.watch.cluster.Monitor, r.watch.successionTimes.Get(r.otherStandby.Address)
 	first := monitor.GetPeer(r.otherStandby.Address)
-	return successionTime != 0 && (first == nil || !first.IsClosed) && monitor.GetRunningTime().Sub(successionTime) < snapshotRoundTrips*monitor.GetMaxRoundTrip()
+	return successionTime != 0 && (first == nil || !first.IsClosed) &&
+		monitor.GetRunningTime().Sub(successionTime) < snapshotRoundTrips*monitor.GetMaxRoundTrip()
 }
 
 // getSuccessionDelay allows a first standby that may be alive its later verdicts, and the path of its announcement.
@@ -113,10 +114,12 @@ func (r *Replica) getSuccessionDelay() time.Duration {
 	return successionDelay + 2*monitor.GetMaxRoundTrip()
 }
 
-// hasFailedWithOwner reports whether the first standby is down for another reason than replies that wait behind its snapshots.
+// hasFailedWithOwner reports whether the first standby is down for another reason than
+// replies that wait behind its snapshots.
 func (w *OwnerWatch) hasFailedWithOwner(first *liveness.Peer) bool {
 	// A first standby takes over from an owner that has exited before any heartbeat reaches it.
-	isSilentToo := first.GetSilenceStart() < w.peer.GetContactTime() || !w.peer.IsClosed && first.AnsweredTime < w.peer.GetSilenceStart()
+	isSilentToo := first.GetSilenceStart() < w.peer.GetContactTime() || !w.peer.IsClosed &&
+		first.AnsweredTime < w.peer.GetSilenceStart()
 	return first.IsClosed || isSilentToo && first.IsDown(liveness.WitnessTimeout)
 }
 

@@ -60,10 +60,12 @@ func (d *silenceDetector) isOverdue(now eventloop.RunningTime) bool {
 		timeout := min(max(time.Duration(ackIntervalFactor*float64(d.packetInterval)), minSilence), maxAckSilence)
 		return now.Sub(d.sendTime) >= timeout
 	}
-	return now >= d.quietUntil && now.Sub(d.arrivalTime) >= min(max(silencePacketCount*d.packetInterval, minSilence), maxSilence)
+	return now >= d.quietUntil &&
+		now.Sub(d.arrivalTime) >= min(max(silencePacketCount*d.packetInterval, minSilence), maxSilence)
 }
 
-// advanceCheck returns true if the clients must be checked now, so that one that merely has nothing to send ends the silence.
+// advanceCheck returns true if the clients must be checked now, so that one that merely has
+// nothing to send ends the silence.
 func (d *silenceDetector) advanceCheck(now eventloop.RunningTime, hasSessions func() bool) bool {
 	if now < d.nextCheckTime || !d.isOverdue(now) {
 		return false

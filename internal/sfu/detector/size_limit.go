@@ -15,7 +15,8 @@ import (
 const (
 	// largePacketTimeout without a large packet on any client's path permits a suspicion.
 	largePacketTimeout = 600 * time.Millisecond
-	// A suspicion may be a fault after sizeFaultDelay. The rooms move sizeMoveDelay later, by when peers have reported the same.
+	// A suspicion may be a fault after sizeFaultDelay. The rooms move sizeMoveDelay later, by
+	// when peers have reported the same.
 	// Both count toward the video deadline.
 	sizeFaultDelay, sizeMoveDelay = 400 * time.Millisecond, 200 * time.Millisecond
 	// Each client whose video passes requires affectedPerWorkingClient affected ones, up to maxRequiredAffectedCount.
@@ -104,7 +105,8 @@ type SizeVerdict struct {
 	isMoveDue bool
 }
 
-// ShouldMoveTo reports whether those rooms move now to a healthy standby with load. It must not be full or have the same suspicion.
+// ShouldMoveTo reports whether those rooms move now to a healthy standby with load. It must
+// not be full or have the same suspicion.
 func (v SizeVerdict) ShouldMoveTo(load wire.Load) bool {
 	return v.isMoveDue && !load.HasSizeSuspicion && load.GetFreeCount() >= 0
 }

@@ -22,12 +22,14 @@ const (
 	dampedTimeout = 450 * time.Millisecond
 	// Between the two, the timeout is stallFactor times the owner's longest recent stall.
 	stallFactor = 3
-	// It also exceeds the round trip by retransmissionMargin, because a lost segment or a full congestion window delays a reply by one round trip.
+	// It also exceeds the round trip by retransmissionMargin, because a lost segment or a full
+	// congestion window delays a reply by one round trip.
 	retransmissionMargin = 80 * time.Millisecond
 	// successionDelay is how long the second standby waits for the first to take over. It adds to the gap
 	// when both the owner and the first have failed. With a shorter one, a busy first standby would cause two moves.
 	successionDelay = 150 * time.Millisecond
-	// snapshotRoundTrips of TCP's slow start carry about 200 KB. With fewer, both standbys take over a large room that follows a small one.
+	// snapshotRoundTrips of TCP's slow start carry about 200 KB. With fewer, both standbys take
+	// over a large room that follows a small one.
 	snapshotRoundTrips = 4
 	// inquiryInterval is the time between rounds of witness requests.
 	inquiryInterval = liveness.WitnessTimeout + 60*time.Millisecond
@@ -54,9 +56,11 @@ const (
 )
 
 const (
-	// MaxUnscheduledGateways is the number above which gateways take turns, so that one heartbeat arrives every SlotInterval.
+	// MaxUnscheduledGateways is the number above which gateways take turns, so that one
+	// heartbeat arrives every SlotInterval.
 	MaxUnscheduledGateways = 2
-	// SlotInterval is the length of a turn. A longer one saves heartbeats, and delays the gateways' detection of a hang by as much.
+	// SlotInterval is the length of a turn. A longer one saves heartbeats, and delays the
+	// gateways' detection of a hang by as much.
 	SlotInterval = 100 * time.Millisecond
 	// MaxSlotPeriod keeps each gateway's heartbeats well within the timeout of its link.
 	MaxSlotPeriod = 2 * time.Second

@@ -11,7 +11,8 @@ import (
 const (
 	// maxStandbyShare is the share of its capacity above which a first standby passes rooms to an unreliable peer.
 	maxStandbyShare = 0.9
-	// maxReturnShare is the share up to which it gets them back. The difference keeps joins and leaves from causing ICE restarts.
+	// maxReturnShare is the share up to which it gets them back. The difference keeps joins and
+	// leaves from causing ICE restarts.
 	maxReturnShare = 0.8
 )
 
@@ -24,11 +25,13 @@ type StandbyPeer struct {
 	Share float64
 }
 
-// isOnlyUnreliable reports whether a node with load is degraded for an earlier event, and shows no present fault or recurring stall.
+// isOnlyUnreliable reports whether a node with load is degraded for an earlier event, and
+// shows no present fault or recurring stall.
 func isOnlyUnreliable(load wire.Load) bool {
 	wasUnreliable := load.IsUnreliable
 	load.IsUnreliable = false
-	return wasUnreliable && !load.IsDegraded() && !load.HasMediaFault && !load.IsStoreUnreachable && load.LongestStallMillis == 0
+	return wasUnreliable && !load.IsDegraded() && !load.HasMediaFault && !load.IsStoreUnreachable &&
+		load.LongestStallMillis == 0
 }
 
 // FindUnreliableSuccessor returns the unreliable one of candidates that should replace first, or the zero value.
@@ -51,7 +54,8 @@ func FindUnreliableSuccessor[T any](first StandbyPeer, candidates iter.Seq2[T, S
 	return successor
 }
 
-// IsNeededInsteadOf reports whether this first standby is unreliable, and keeps its rank because the room would nearly fill other.
+// IsNeededInsteadOf reports whether this first standby is unreliable, and keeps its rank
+// because the room would nearly fill other.
 func (p StandbyPeer) IsNeededInsteadOf(other StandbyPeer) bool {
 	// One stall causes no replacement.
 	load := p.Load

@@ -9,7 +9,8 @@ import (
 const (
 	// witnessCount is the number that are asked among the peers in the zones of the two nodes, and among the other peers.
 	witnessCount = 2
-	// gatewayWitnessCount covers a gateway in each of three zones. Without the nearest, a verdict can take a distant round trip.
+	// gatewayWitnessCount covers a gateway in each of three zones. Without the nearest, a
+	// verdict can take a distant round trip.
 	gatewayWitnessCount = 4
 )
 

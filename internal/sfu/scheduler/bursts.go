@@ -7,7 +7,8 @@ import (
 )
 
 const (
-	// BacklogThreshold is the number of members above which work for all at once is a burst. Fewer cannot delay the node's replies.
+	// BacklogThreshold is the number of members above which work for all at once is a burst.
+	// Fewer cannot delay the node's replies.
 	BacklogThreshold = 16
 	// recoveryPeriod is how long the work of a takeover, or of a burst of new sessions, may last.
 	recoveryPeriod = 3 * time.Second

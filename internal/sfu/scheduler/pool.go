@@ -70,7 +70,8 @@ type Pool struct {
 	probeTime         eventloop.Time
 	probeRunningTime  eventloop.RunningTime
 	outstandingCount  int
-	// isMeasurementDue means that a measurement waits for a late probe. On a saturated node one is nearly always outstanding.
+	// isMeasurementDue means that a measurement waits for a late probe. On a saturated node one
+	// is nearly always outstanding.
 	isMeasurementDue bool
 	// heldReplies holds, by sender, the latest heartbeat that waits for an overdue probe.
 	heldReplies sorted.Map[string, func()]
