@@ -88,6 +88,11 @@ func (l Load) IsDegraded() bool {
 	return l.IsStalling || l.IsMediaSilent || l.IsUnreliable || l.IsStoreIsolated
 }
 
+// GetUsedShare returns the share of its capacity that the node would use with addedCount more participants.
+func (l Load) GetUsedShare(addedCount int) float64 {
+	return float64(l.ReservedCount+addedCount) / float64(max(l.Capacity, 1))
+}
+
 // GetFreeCount returns the participants that the node has room for; it may be negative.
 func (l Load) GetFreeCount() int { return l.Capacity - l.ReservedCount - l.InheritedCount }
 

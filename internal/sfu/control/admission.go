@@ -57,7 +57,7 @@ func (r *room) commitCancellation(identity, requestID string, done func(*protoco
 	}
 	// The write also proves that no later owner has admitted the join.
 	r.writer.StageHeader()
-	r.runAfterReplicatedCommit(func() { done(nil) })
+	r.standbys.RunAfterReplicatedCommit(func() { done(nil) })
 }
 
 // admitJoin reports whether a new join may be staged. Otherwise it has refused a, or has asked its gateway.

@@ -48,7 +48,7 @@ func (r *room) handleAttach(a *attachment) {
 		}
 		id, a.hasStagedJoin = r.writer.StageJoin(*request), true
 		r.updateCounts()
-		r.checkStandbys()
+		r.standbys.CheckStandbys()
 	}
 	r.bindAfterCommit(a, id)
 }
@@ -78,7 +78,7 @@ func (r *room) admitMember(identity string) *protocol.Error {
 	}
 	// The growth of this room alone does not indicate a surge at the peers.
 	load := n.getLoad()
-	load.InheritedCount -= n.peers.estimateUnreplicatedShare(0) - n.peers.estimateUnreplicatedShare(r.reservedCount-r.replicatedCount)
+	load.InheritedCount -= n.estimateUnreplicatedShare(0) - n.estimateUnreplicatedShare(r.reservedCount-r.replicatedCount)
 	refusal := resources.GetMemberCapacity().Admit(load, 1)
 	if refusal != nil {
 		n.refusalCount++

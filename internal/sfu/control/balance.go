@@ -6,18 +6,19 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/placement"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/sfu/detector"
+	"github.com/curvato/steadycall/internal/sfu/replication"
 )
 
 // moveExcessRoom starts to move one room of a node whose rooms have outgrown the guess that placed them.
 // Rooms with a size hint, and those that have moved before, stay: a move costs its clients a short gap.
 func (n *Node) moveExcessRoom() {
 	var peerLoads []wire.Load
-	for _, candidate := range n.peers.candidates {
+	for _, candidate := range n.peers.ListCandidates() {
 		if peer := n.monitor.GetPeer(candidate.Address); peer.IsUp(detector.StandbyTimeout) && !peer.Load.IsDraining && !peer.Load.IsDegraded() {
 			peerLoads = append(peerLoads, peer.Load)
 		}
 	}
-	if len(peerLoads) < minPeerCount || n.hasRecentTakeover() {
+	if len(peerLoads) < replication.MinPeerCount || n.hasRecentTakeover() {
 		return
 	}
 	load, rooms := n.getLoad(), n.rooms.ListValues()
@@ -26,8 +27,8 @@ func (n *Node) moveExcessRoom() {
 	}
 	var largest *room
 	for _, r := range rooms {
-		target := r.getMoveTarget()
-		if r.isHinted || r.takeoverTime != 0 || target == nil || !placement.IsWorthMoving(load, target.peer.Load, r.participantCount) {
+		target := r.standbys.GetMoveTarget()
+		if r.isHinted || r.takeoverTime != 0 || target == nil || !placement.IsWorthMoving(load, target.Peer.Load, r.participantCount) {
 			continue
 		}
 		if largest == nil || r.participantCount > largest.participantCount {

@@ -1,8 +1,6 @@
 package control
 
 import (
-	"slices"
-
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 )
@@ -43,21 +41,6 @@ func (n *Node) archiveDelta(message *wire.Replication) {
 	}
 }
 
-// sendCopiesToAppointed sends the committed state of a room without a live standby to the nodes whose grants wait for the store.
-// If the store has lost its data, the owner has the only copy.
-func (r *room) sendCopiesToAppointed() {
-	n := r.node
-	if r.appointed == nil || r.getLiveStandby() != nil || !n.store.hasRecentlyFailed() {
-		return
-	}
-	for _, link := range r.appointed {
-		if !slices.Contains(r.standbys, link) && r.writer.HasUnsentChanges(link.rosterCursor) {
-			message := &wire.Replication{Room: r.key.Name, Roster: r.writer.TakeDelta(&link.rosterCursor), IsReleased: true}
-			n.send(link.Address, &wire.Envelope{Replication: message})
-		}
-	}
-}
-
 func (r *room) archiveRoster() {
 	if r.writer != nil {
 		r.node.store.RaiseFloor(r.writer.GetHeader().GetFloor())
@@ -69,18 +52,6 @@ func (r *room) archiveRoster() {
 func (r *room) reportLoss() {
 	r.archiveRoster()
 	r.node.store.ReportLoss()
-}
-
-// takeRosterDelta sets message.Roster to the committed state that the standby has not been sent.
-func (l *standbyLink) takeRosterDelta(message *wire.Replication) {
-	if message.IsSnapshot {
-		l.rosterCursor = roster.DeltaCursor{}
-	}
-	if writer := l.room.writer; writer != nil {
-		message.Roster = writer.TakeDelta(&l.rosterCursor)
-	} else if inherited := l.room.node.archive.GetCopy(message.Room); inherited != nil && message.IsSnapshot {
-		message.Roster = inherited.NewSnapshot()
-	}
 }
 
 // GetCopyVersion returns the roster version of the copy that the node keeps of room, also after its role has ended, or 0.

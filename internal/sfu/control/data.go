@@ -7,6 +7,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/datalog"
+	"github.com/curvato/steadycall/internal/sfu/replication"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -35,7 +36,6 @@ type roomData struct {
 	// waiters run once the log has committed their index.
 	waiters    []commitWaiter
 	write      dataWrite
-	fetch      payloadFetch
 	unreliable unreliableData
 }
 
@@ -198,7 +198,7 @@ func (r *room) runDataTick() {
 			r.sendCommittedData()
 		}
 	}
-	r.requestPayloads()
+	r.standbys.RequestPayloads()
 	r.requestDataWrite()
 }
 
@@ -211,7 +211,7 @@ func (r *room) getDataStatus() wire.DataStatus {
 }
 
 // inheritDataStatus continues the retention from the latest replication. Time without an owner does not count.
-func (r *room) inheritDataStatus(s *standbyRoom) {
-	r.data.inheritedStatus = s.dataStatus
-	r.data.inheritedStatus.Clock += min(r.node.loop.Now().Sub(s.replicationTime), roomTickInterval)
+func (r *room) inheritDataStatus(status replication.OwnerStatus) {
+	r.data.inheritedStatus = status.Data
+	r.data.inheritedStatus.Clock += min(r.node.loop.Now().Sub(status.ReceiveTime), roomTickInterval)
 }

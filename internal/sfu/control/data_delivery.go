@@ -26,7 +26,7 @@ type attachmentData struct {
 // gatewayData paces the data messages to one gateway, over all rooms.
 type gatewayData struct {
 	unconfirmedCost int
-	ramp            dataRamp
+	ramp            datalog.Ramp
 	// isResumeScheduled means that a timer will call sendWaitingData.
 	isResumeScheduled bool
 	// waiting holds the attachments that may have a message to receive, in the order of their turns.
@@ -72,7 +72,8 @@ func (l *gatewayLink) isDataWindowOpen() bool {
 
 // isRampOpen assumes that the gateway is as distant as the most distant peer.
 func (l *gatewayLink) isRampOpen() bool {
-	return l.data.ramp.isOpen(l.node.loop.Now(), l.node.monitor.GetMaxRoundTrip())
+	l.data.ramp.Advance(l.node.loop.Now(), l.node.monitor.GetMaxRoundTrip())
+	return l.data.ramp.IsOpen()
 }
 
 func (a *attachment) isDataWindowOpen() bool {
@@ -132,7 +133,7 @@ func (l *gatewayLink) sendWaitingData() {
 	}
 	delay := time.Microsecond
 	if !l.isRampOpen() {
-		delay = l.data.ramp.periodEndTime.Sub(l.node.loop.Now())
+		delay = l.data.ramp.GetEndTime().Sub(l.node.loop.Now())
 	}
 	l.data.isResumeScheduled = true
 	l.node.loop.RunAfter(delay, func() {
@@ -207,7 +208,7 @@ func (l *gatewayLink) sendDataDelivery(delivery *wire.Delivery, recipients []*at
 		a.data.unconfirmedBytes += len(delivery.Payload)
 	}
 	l.data.unconfirmedCost += delivery.GetCost()
-	l.data.ramp.sentBytes += len(delivery.Payload)
+	l.data.ramp.CountBytes(len(delivery.Payload))
 	l.node.send(l.address, &wire.Envelope{Delivery: delivery})
 }
 

@@ -22,20 +22,11 @@ type nodeData struct {
 	// waiting holds the rooms that need a write, in the order of their turns.
 	waiting []*room
 	timer   *eventloop.Timer
-	// caches is keyed by room, and windows by the address of a standby.
-	caches  map[string]*payloadCache
-	windows map[string]*copyWindow
-	// lastMessageID is that of the latest wire.PayloadMessage.
-	lastMessageID uint64
 }
 
 func newNodeData(n *Node) *nodeData {
-	d := &nodeData{
-		node: n, budget: datalog.NewBudget(n.loop.Now(), n.config.DataRates),
-		caches: map[string]*payloadCache{}, windows: map[string]*copyWindow{},
-	}
+	d := &nodeData{node: n, budget: datalog.NewBudget(n.loop.Now(), n.config.DataRates)}
 	d.timer = n.loop.NewTimer(d.startWrites)
-	n.loop.RunEvery(datalog.Retention/4, d.removeUnusedCaches)
 	return d
 }
 
@@ -62,8 +53,8 @@ type dataWrite struct {
 
 // openDataLog follows the claim, which has replaced previous.
 func (r *room) openDataLog(previous roster.Header) {
-	r.data.log = datalog.Open(r.writer.GetHeader(), r.data.inheritedStatus, r.node.data.getCache(r.key.Name))
-	r.data.fetch.earlierHolders = previous.ListHolders()
+	r.data.log = datalog.Open(r.writer.GetHeader(), r.data.inheritedStatus, r.node.payloads.GetCache(r.key.Name))
+	r.standbys.SetEarlierHolders(previous.ListHolders())
 	r.writer.Messages = r
 	page := r.writer.FirstMessagePage
 	r.writer.FirstMessagePage = nil
@@ -78,7 +69,7 @@ func (r *room) handleDataPage(page []store.Entry) {
 		r.readDataPage()
 		return
 	}
-	r.requestPayloads()
+	r.standbys.RequestPayloads()
 	for _, m := range r.members.ListValues() {
 		if m.attachment != nil {
 			m.attachment.startReading()
@@ -125,7 +116,7 @@ func (r *room) requestDataWrite() {
 	d, write, log := r.node.data, &r.data.write, r.data.log
 	if waitingBytes := log.GetUnstoredBytes(); d.getBudget().GetInlineBytes(waitingBytes)+write.reservedBytes < waitingBytes {
 		log.OfferPending()
-		r.scheduleCopies()
+		r.standbys.ScheduleCopies()
 	}
 	if !write.isWaiting && !write.isStaged && log.NeedsWrite(r.node.loop.Now()) {
 		write.isWaiting, d.waiting = true, append(d.waiting, r)
@@ -161,17 +152,9 @@ func (d *nodeData) startWrites() {
 
 // getDataLimits lets an entry reference only what every holder of the staged header has acknowledged.
 func (r *room) getDataLimits(inlineBytes int) datalog.Limits {
-	links := r.standbys
-	if r.appointed != nil {
-		links = r.appointed
-	}
-	limits := datalog.Limits{
-		InlineBytes: inlineBytes, Holders: []roster.Grant{r.node.newGrant(r.key.Epoch)}, CopiedIndex: r.data.log.GetLastIndex(),
-	}
-	for _, link := range links {
-		limits.Holders, limits.CopiedIndex = append(limits.Holders, link.Grant), min(limits.CopiedIndex, link.data.ackedIndex)
-	}
-	return limits
+	standbys, copiedIndex := r.standbys.GetHolders()
+	holders := append([]roster.Grant{r.node.newGrant(r.key.Epoch)}, standbys...)
+	return datalog.Limits{InlineBytes: inlineBytes, Holders: holders, CopiedIndex: copiedIndex}
 }
 
 // TakeMessageWrite implements roster.MessageSource. Messages accompany any transaction without an entry of the budget.
@@ -207,11 +190,11 @@ func (r *room) HandleMessageCommit() {
 		return
 	}
 	if hasEarlierCopies {
-		r.restartCopies()
+		r.standbys.RestartCopies()
 	}
 	if isFirst {
 		// A copy of the header that shows no message would hide their loss with the store.
-		r.node.loop.RunAfter(0, r.sendReplication)
+		r.node.loop.RunAfter(0, r.standbys.SendChanges)
 	}
 	r.sendCommittedData()
 	count := 0

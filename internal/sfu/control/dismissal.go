@@ -134,9 +134,11 @@ func (n *Node) handleDismissalAck(ack *wire.DismissalAck) {
 // handleLocation takes the news of a room's owner from the process at address.
 func (n *Node) handleLocation(address string, location *wire.Location) {
 	if r := n.rooms.Get(location.Room); r != nil && r.hasDroppedGrant(location.Owner) {
-		for _, link := range r.standbys {
+		for _, link := range r.standbys.ListLinks() {
 			// A standby that follows the dropped grant accepts nothing more from this node.
-			link.isDeclined = link.isDeclined || link.Address == address
+			if link.Address == address {
+				link.MarkDeclined()
+			}
 		}
 	}
 	n.yieldRoom(location.Room, location.Owner)

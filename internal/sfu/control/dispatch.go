@@ -74,13 +74,9 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 	case envelope.Replication != nil:
 		n.handleReplication(address, envelope.Replication)
 	case envelope.ReplicationAck != nil:
-		if standby := n.getStandbyLink(envelope.ReplicationAck.Room, envelope.ReplicationAck.StandbyEpoch); standby != nil {
-			standby.handleAck(envelope.ReplicationAck)
-		}
+		n.handleReplicationAck(envelope.ReplicationAck)
 	case envelope.StandbyPath != nil:
-		if standby := n.getStandbyLink(envelope.StandbyPath.Key.Room.Name, envelope.StandbyPath.Key.Room.Epoch); standby != nil {
-			standby.handlePath(envelope.StandbyPath)
-		}
+		n.handleStandbyPath(envelope.StandbyPath)
 	case envelope.Dismissal != nil:
 		n.handleDismissal(envelope.Dismissal)
 	case envelope.DismissalAck != nil:
@@ -92,7 +88,7 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 	case envelope.StrayAudio != nil:
 		n.handleStrayAudio(*envelope.StrayAudio)
 	case envelope.Payloads != nil:
-		n.data.handleMessage(address, envelope.Payloads)
+		n.payloads.HandleMessage(address, envelope.Payloads)
 	case envelope.AdminRequest != nil:
 		n.handleAdminRequest(address, envelope.AdminRequest)
 	}
@@ -101,7 +97,7 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 // HandleDisconnect implements wire.Handler.
 func (n *Node) HandleDisconnect(address string) {
 	n.monitor.HandleDisconnect(address)
-	n.data.handleDisconnect(address)
+	n.payloads.HandleDisconnect(address)
 	if link := n.gateways.Get(address); link != nil {
 		link.breakLink()
 	}
@@ -122,7 +118,7 @@ func (n *Node) HandleEvent(event mediaplane.Event) {
 		if m := n.getSessionMember(event.Key); m != nil {
 			m.handlePathChange(event)
 		} else if standby := n.getStandbyRoom(event.Key.Room); standby != nil {
-			standby.handlePathChange(event)
+			standby.replica.HandlePathChange(event)
 		}
 	case mediaplane.NominationIgnored:
 		if m := n.getSessionMember(event.Key); m != nil {

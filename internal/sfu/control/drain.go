@@ -7,13 +7,13 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
-	"github.com/curvato/steadycall/internal/sfu/detector"
+	"github.com/curvato/steadycall/internal/sfu/replication"
 )
 
 const (
-	drainTimeout = 20 * time.Second
+	drainTimeout = 2 * replication.PlanTimeout
 	// protectionTimeout is how long a move waits for every client to be protected. The rest rejoin.
-	protectionTimeout = 3 * time.Second
+	protectionTimeout = replication.ProtectionTimeout
 	// abortTimeout ends a move that has not completed, and lets its waiting joins proceed.
 	abortTimeout = protectionTimeout + time.Second
 	// eventFlushTimeout is how long a drain waits for the rooms' webhook events. The next owner delivers the rest, unless it has no webhooks or no outbox.
@@ -26,46 +26,20 @@ const (
 type move struct {
 	startTime eventloop.Time
 	// target is the standby that has been told to take over, or nil.
-	target *standbyLink
+	target *replication.Link
 	// isOptional means that the move only serves to gain capacity, so a full target refuses it.
 	isOptional bool
-}
-
-// getMoveTarget returns the first standby that could take the room and keep it, or nil.
-func (r *room) getMoveTarget() (fallback *standbyLink) {
-	for _, link := range r.standbys {
-		switch {
-		case !link.isLive() || link.peer.Load.IsDraining || link.peer.IsDown(detector.SuspicionTimeout):
-		case r.node.isUnserved() && (!link.peer.Load.HasGateway || link.peer.Load.IsStoreIsolated):
-		case !link.peer.Load.IsStoreIsolated && !link.peer.Load.HasMediaFault && !link.isCutOffFromClients():
-			return link
-		case fallback == nil:
-			fallback = link
-		}
-	}
-	return fallback
-}
-
-// isCutOffFromClients reports whether the standby has had protectionTimeout to check its paths, and
-// reaches no client although the other standby does. A standby that has been told to take over stays the target.
-func (l *standbyLink) isCutOffFromClients() bool {
-	r := l.room
-	if r.move != nil && r.move.target == l || r.node.loop.Now().Sub(l.creationTime) < protectionTimeout {
-		return false
-	}
-	members := r.members.ListValues()
-	return !slices.ContainsFunc(members, l.canReach) && slices.ContainsFunc(members, (*member).isProtected)
 }
 
 // shedRoom starts to move one room of a starved node, whose pauses may be too short for a takeover.
 func (n *Node) shedRoom() {
 	for _, r := range n.rooms.ListValues() {
-		link := r.getMoveTarget()
+		link := r.standbys.GetMoveTarget()
 		if r.move != nil || link == nil {
 			continue
 		}
 		// A standby that was unreliable earlier is still better than this node is now.
-		if load := link.peer.Load; !load.IsStalling && !load.IsMediaSilent && !load.IsRecovering && load.GetFreeCount() >= 0 {
+		if load := link.Peer.Load; !load.IsStalling && !load.IsMediaSilent && !load.IsRecovering && load.GetFreeCount() >= 0 {
 			r.move = &move{startTime: n.loop.Now()}
 			r.advanceMove()
 			return
@@ -86,16 +60,16 @@ func (r *room) advanceMove() {
 		r.abortMove()
 		return
 	}
-	link := r.getMoveTarget()
+	link := r.standbys.GetMoveTarget()
 	// An isolated node cannot complete an appointment.
-	if link == nil || r.appointed != nil && !r.node.storePath.isIsolated {
+	if link == nil || r.standbys.IsAppointing() && !r.node.storePath.isIsolated {
 		return
 	}
-	if link != r.move.target && !link.hasHistory() && r.canAwaitHistory() {
+	if link != r.move.target && !link.HasHistory() && r.canAwaitHistory() {
 		return
 	}
 	for _, m := range r.members.ListValues() {
-		if link != r.move.target && age < protectionTimeout && m.getSession() != nil && (!link.hasChecked(m) || len(m.state.Session.PreviousICE) > 0) {
+		if link != r.move.target && age < protectionTimeout && m.getSession() != nil && (!link.HasChecked(&m.state) || len(m.state.Session.PreviousICE) > 0) {
 			return
 		}
 	}
@@ -104,7 +78,7 @@ func (r *room) advanceMove() {
 		return
 	}
 	r.move.target = link
-	link.sendChanges()
+	link.SendChanges()
 }
 
 func (r *room) abortMove() {
@@ -129,7 +103,7 @@ type drain struct {
 	busyTime                  eventloop.Time
 	isEnding, isUnregistering bool
 	isReading, hasReadStore   bool
-	plan                      drainPlan
+	plan                      replication.DrainPlan
 	callbacks                 []func()
 	// mayRegisterAgain means that the node has unregistered and does not exit, so it can still take a room over.
 	mayRegisterAgain bool
@@ -163,14 +137,14 @@ func (n *Node) startDrain() {
 
 func (d *drain) moveRooms() {
 	n, now := d.node, d.node.loop.Now()
-	hasTarget, hasUndeliveredEvents := n.peers.hasPossibleTarget(), false
+	hasTarget, hasUndeliveredEvents := n.peers.HasPossibleTarget(), false
 	isFlushing := now.Sub(d.startTime) < eventFlushTimeout
 	for _, r := range n.rooms.ListValues() {
 		r.outbox.WriteProgress()
 		hasUndeliveredEvents = hasUndeliveredEvents || !r.outbox.IsEmpty()
 		if r.isEmpty() && r.outbox.IsEmpty() {
 			r.releaseIfSettled()
-		} else if target := r.getMoveTarget(); d.plan.isComplete && r.move == nil && target != nil && !r.isMovePostponed(target) && (!isFlushing || !r.outbox.IsAdvancing()) {
+		} else if target := r.standbys.GetMoveTarget(); d.plan.IsComplete() && r.move == nil && target != nil && !r.isMovePostponed(target) && (!isFlushing || !r.outbox.IsAdvancing()) {
 			r.move = &move{startTime: now}
 			r.advanceMove()
 		}
@@ -242,4 +216,31 @@ func (d *drain) unregisterNode() {
 	} else {
 		finish(store.Result{}, nil)
 	}
+}
+
+func (d *drain) advancePlan() {
+	n := d.node
+	needsProbe := d.plan.Advance(n.peers, replication.DrainState{
+		Age: n.loop.Now().Sub(d.startTime), Interval: maintenanceInterval,
+		IsUrgent:     n.monitor.IsStarved() || n.mediaPath.HasFault() || n.isUnserved(),
+		RestartCount: n.restarts.GetCount(), RestartSpacing: n.restarts.GetSpacing(),
+	})
+	if needsProbe {
+		n.storePath.readProbeKey(d.plan.HandleProbe)
+	}
+}
+
+// countOtherDrains returns the participants that this node is about to get from draining owners other than the one at address.
+func (n *Node) countOtherDrains(address string) (count int) {
+	for _, watch := range n.ownerWatches.ListValues() {
+		if !watch.peer.Load.IsDraining || watch.peer.Address == address {
+			continue
+		}
+		for _, s := range watch.rooms.ListValues() {
+			if status := s.replica.GetStatus(); status.IsSecond == status.IsFirstRetiring {
+				count += status.ReservedCount
+			}
+		}
+	}
+	return count
 }

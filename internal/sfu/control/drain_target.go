@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/sfu/detector"
+	"github.com/curvato/steadycall/internal/sfu/replication"
 )
 
 const (
@@ -17,22 +18,22 @@ const (
 
 // isMovePostponed reports whether a draining node keeps the room, because it carries the room's media and target might not.
 // A node that must exit does so for maxPostponement, and one that keeps running without a limit.
-func (r *room) isMovePostponed(target *standbyLink) bool {
+func (r *room) isMovePostponed(target *replication.Link) bool {
 	n, d := r.node, r.node.drain
 	if d == nil || len(d.callbacks) > 0 && n.loop.Now().Sub(d.startTime) >= maxPostponement {
 		return false
 	}
-	hasMedia := !n.mediaPath.IsSilent() && slices.ContainsFunc(r.members.ListValues(), target.isKnownTo)
+	hasMedia := !n.mediaPath.IsSilent() && r.hasClientKnownTo(target)
 	if n.mediaPath.HasFault() || n.isUnserved() || n.storePath.isIsolated || !hasMedia && (len(d.callbacks) > 0 || !r.mayHaveClientOutage()) {
 		return false
 	}
-	return target.peer.Load.AcknowledgementAge > maxAcknowledgementAge || !n.canStandbyReachAnyClient(target.Address)
+	return target.Peer.Load.AcknowledgementAge > maxAcknowledgementAge || !n.peers.CanReachAnyClient(target.Address)
 }
 
 // isOptionalMovePostponed reports whether a move for capacity waits, because this node carries the room's media and target reaches none of its clients.
-func (r *room) isOptionalMovePostponed(target *standbyLink) bool {
+func (r *room) isOptionalMovePostponed(target *replication.Link) bool {
 	n := r.node
-	return !n.mediaPath.IsSilent() && !n.mediaPath.HasFault() && slices.ContainsFunc(r.members.ListValues(), target.isKnownTo) && !n.canStandbyReachAnyClient(target.Address)
+	return !n.mediaPath.IsSilent() && !n.mediaPath.HasFault() && r.hasClientKnownTo(target) && !n.peers.CanReachAnyClient(target.Address)
 }
 
 // mayHaveClientOutage reports whether a member has lost its media on this node, and may return with it.
@@ -44,21 +45,11 @@ func (r *room) mayHaveClientOutage() bool {
 	})
 }
 
-// isKnownTo reports whether the member is connected, and has answered an offer that lists the standby.
-func (l *standbyLink) isKnownTo(m *member) bool {
-	return m.isConnected() && (l.canReach(m) || m.getSession().IsListed(l.Epoch) && m.state.Session.ICE.RemoteUsername != "")
-}
-
-// canStandbyReachAnyClient reports whether the peer at address has a checked path in some room of this node.
-func (n *Node) canStandbyReachAnyClient(address string) bool {
-	for _, r := range n.rooms.ListValues() {
-		for _, link := range r.standbys {
-			if link.Address == address && slices.ContainsFunc(r.members.ListValues(), link.canReach) {
-				return true
-			}
-		}
-	}
-	return false
+// hasClientKnownTo reports whether some member is connected, and has answered an offer that lists the standby.
+func (r *room) hasClientKnownTo(link *replication.Link) bool {
+	return slices.ContainsFunc(r.members.ListValues(), func(m *member) bool {
+		return m.isConnected() && (link.CanReach(&m.state) || m.getSession().IsListed(link.Epoch) && m.state.Session.ICE.RemoteUsername != "")
+	})
 }
 
 // checkClientsOfDrainingOwner obtains the acknowledgement that the owner awaits, on a node with little traffic of its own.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/registry"
-	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/detector"
 )
@@ -43,11 +42,6 @@ func (n *Node) handleAnnouncedExit(address string, incarnation uint64) {
 func (n *Node) hasAnnouncedExit(address string) bool {
 	incarnation, record := n.monitor.GetExitedIncarnation(address), n.registry.GetNode(address)
 	return incarnation != 0 && (record == nil || record.Incarnation == incarnation)
-}
-
-// hasHolderExited reports whether the process that holds grant has announced its exit.
-func (n *Node) hasHolderExited(grant roster.Grant) bool {
-	return grant.Incarnation != 0 && n.monitor.GetExitedIncarnation(grant.Address) == grant.Incarnation
 }
 
 // isPeerLost reports whether peer is down, and its latest known process may still run.

@@ -80,6 +80,6 @@ func (n *Node) getLoad() wire.Load {
 	for _, watch := range n.ownerWatches.ListValues() {
 		load.InheritedCount = max(load.InheritedCount, watch.reservedCount)
 	}
-	load.InheritedCount += n.peers.estimateUnreplicatedShare(0)
+	load.InheritedCount += n.estimateUnreplicatedShare(0)
 	return load
 }

@@ -25,7 +25,7 @@ func (n *Node) startLookups() {
 	n.scanner = cleanup.Start(cleanup.Config{
 		Loop: n.loop, Logger: n.logger, Store: n.store, Network: n.config.Network, Registry: n.registry,
 		Address: n.self.Address, ListPeers: n.monitor.ListPeers, GetStoreTime: n.clock.GetLowerBound,
-		IsHeld:          func(room string) bool { return n.getKnownOwner(room).Address != "" },
+		IsHeld:          n.isRoomHeld,
 		TrackRetirement: n.trackRetirement,
 		Locate:          func(request *wire.Locate) { n.lookups.HandleLocate("", request) },
 	})

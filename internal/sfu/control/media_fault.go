@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/curvato/steadycall/internal/sfu/detector"
+	"github.com/curvato/steadycall/internal/sfu/replication"
 )
 
 func (n *Node) handlePacketCounts(counts detector.PacketCounts) {
@@ -41,19 +42,19 @@ func (n *Node) checkMediaPath() {
 		return
 	}
 	for _, r := range n.rooms.ListValues() {
-		if link := r.findHealthyTarget(); link != nil && n.mediaPath.ShouldMoveTo(link.peer.Load) {
+		if link := r.findHealthyTarget(); link != nil && n.mediaPath.ShouldMoveTo(link.Peer.Load) {
 			r.move = &move{startTime: n.loop.Now()}
 		}
 	}
 }
 
 // findHealthyTarget returns the standby to which a new move would go, if it has no fault and reaches a client of the room, or none is connected.
-func (r *room) findHealthyTarget() *standbyLink {
-	link, members := r.getMoveTarget(), r.members.ListValues()
-	if r.move != nil || link == nil || link.peer.Load.HasMediaFault || link.peer.Load.IsMediaSilent {
+func (r *room) findHealthyTarget() *replication.Link {
+	link, members := r.standbys.GetMoveTarget(), r.members.ListValues()
+	if r.move != nil || link == nil || link.Peer.Load.HasMediaFault || link.Peer.Load.IsMediaSilent {
 		return nil
 	}
-	if slices.ContainsFunc(members, (*member).isConnected) && !slices.ContainsFunc(members, link.canReach) {
+	if slices.ContainsFunc(members, (*member).isConnected) && !link.CanReachAnyClient() {
 		return nil
 	}
 	return link
@@ -67,13 +68,13 @@ func (m *member) isConnected() bool { return m.getSession() != nil && m.getSessi
 
 // listInitialStandbys returns the standbys for the first offer of the member's next session. They are listed only after a failure
 // to connect, or a loss of the path while no client answers this node, to tell a fault of this node from one of the client.
-func (m *member) listInitialStandbys() []*standbyLink {
+func (m *member) listInitialStandbys() []*replication.Link {
 	n := m.room.node
 	hasPathFailed := m.getSession() != nil && (m.getSession().IsConnecting() || m.getSession().IsHandshakeStalled()) || m.hasOnlySignalling() && n.mediaPath.IsOutboundSilent()
 	if !n.mediaPath.HasFault() && !hasPathFailed {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(m.room.standbys), func(link *standbyLink) bool { return !link.isLive() })
+	return slices.DeleteFunc(slices.Clone(m.room.standbys.ListLinks()), func(link *replication.Link) bool { return !link.IsLive() })
 }
 
 // checkConnectionAttempts finds the clients that reach a standby and not this node. It moves a room that has several, or no other, or one that canMoveFor.
@@ -94,7 +95,7 @@ func (r *room) checkConnectionAttempts() {
 			HasHadMedia: m.negotiator.GetConnectTime() != 0, IsNodeSilent: n.mediaPath.IsOutboundSilent(),
 		}) {
 		case detector.AttemptOverdue:
-			if m.attachment != nil && r.getLiveStandby() != nil {
+			if m.attachment != nil && r.standbys.GetLiveLink() != nil {
 				m.replaceSession("the client has not reached the room's owner")
 			}
 		case detector.AttemptJustFailed:
@@ -115,11 +116,11 @@ func (r *room) checkConnectionAttempts() {
 // canMoveFor reports whether a move to target would give the failed member media, and leave every other member with its own.
 // An identity that is in several of the node's rooms moves none, so that one client cannot empty a node.
 // Without the store this node could not become a standby, so the move would use up one of the room's failovers.
-func (r *room) canMoveFor(failed *member, target *standbyLink) bool {
-	if load := target.peer.Load; load.IsDegraded() || load.GetFreeCount() < 0 || !target.canReach(failed) || r.node.store.hasRecentlyFailed() {
+func (r *room) canMoveFor(failed *member, target *replication.Link) bool {
+	if load := target.Peer.Load; load.IsDegraded() || load.GetFreeCount() < 0 || !target.CanReach(&failed.state) || r.node.store.hasRecentlyFailed() {
 		return false
 	}
-	wouldLoseMedia := func(m *member) bool { return m.isConnected() && !target.canReach(m) }
+	wouldLoseMedia := func(m *member) bool { return m.isConnected() && !target.CanReach(&m.state) }
 	hasSameIdentity := func(m *member) bool { return m.state.Record.Identity == failed.state.Record.Identity }
 	return !slices.ContainsFunc(r.members.ListValues(), wouldLoseMedia) && !slices.ContainsFunc(r.node.rooms.ListValues(), func(other *room) bool {
 		return other != r && slices.ContainsFunc(other.members.ListValues(), hasSameIdentity)

@@ -22,6 +22,7 @@ import (
 	"github.com/curvato/steadycall/internal/sfu/lookup"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/sfu/outbox"
+	"github.com/curvato/steadycall/internal/sfu/replication"
 	"github.com/curvato/steadycall/internal/sfu/scheduler"
 	"github.com/curvato/steadycall/internal/sfu/session"
 )
@@ -80,7 +81,8 @@ type Node struct {
 	workers     *scheduler.Pool
 	cluster     *detector.Cluster
 	mediaPath   *detector.MediaPath
-	peers       *peerSet
+	peers       *replication.Peers
+	payloads    *replication.Payloads
 	restarts    *scheduler.RestartQueue[*session.Session]
 	starts      *scheduler.StartQueue[*member]
 	bursts      scheduler.BurstMeter
@@ -138,12 +140,12 @@ func New(config Config) *Node {
 	n.openStore()
 	n.clock = storeclock.NewReader(n.loop, n.store.Guard)
 	n.clock.Start()
+	n.retirements = registry.NewRetirements(n.loop, n.store, n.handleRetirement)
+	n.startReplication()
 	n.data = newNodeData(n)
 	n.replays = newReplayQueue(n.loop)
 	n.mediaPath = detector.NewMediaPath(n.loop, n.monitor.GetRunningTime, n.logger)
 	n.startScheduler()
-	n.peers = &peerSet{node: n, assignedCounts: [wire.MaxStandbys]map[string]int{{}, {}}, cutOffExpiryTimes: map[string]eventloop.Time{}}
-	n.retirements = registry.NewRetirements(n.loop, n.store, n.handleRetirement)
 	n.registry = registry.WatchCell(n.store, n.logger, config.Address, n.handleRegistryChange)
 	n.cluster = &detector.Cluster{
 		Loop: n.loop, Monitor: n.monitor, Network: config.Network, Registry: n.registry, Random: config.Random,
@@ -157,15 +159,15 @@ func New(config Config) *Node {
 func (n *Node) runMaintenance() {
 	n.maintenanceTimer.SetAt(n.loop.Now().Add(maintenanceInterval / 2).RoundUp(maintenanceInterval))
 	n.workers.MeasureLoad(n.getOccupancy())
-	n.peers.updateWatches()
+	n.updateWatches()
 	n.checkGateways()
 	n.storePath.checkIsolation()
 	n.moveUnservedRooms()
 	n.checkMediaPath()
 	n.renewIfPartitioned()
-	n.peers.updateCutOffPeers()
+	n.peers.UpdateCutOffPeers()
 	for _, room := range n.rooms.ListValues() {
-		room.checkStandbys()
+		room.standbys.CheckStandbys()
 		room.advanceEnforcement()
 		room.advanceMove()
 		room.checkSupersession()
@@ -182,7 +184,9 @@ func (n *Node) runMaintenance() {
 	default:
 		n.relocateRooms()
 		n.moveExcessRoom()
-		n.peers.rebalance()
+		if n.restarts.GetCount() == 0 && !n.hasRecentTakeover() {
+			n.peers.Rebalance(n.reservedCount)
+		}
 	}
 }
 
@@ -215,13 +219,9 @@ func (n *Node) getStandbyRoom(key mediaplane.RoomKey) *standbyRoom {
 	return nil
 }
 
-func (n *Node) getStandbyLink(name string, epoch profile.Epoch) *standbyLink {
+func (n *Node) getStandbyLink(name string, epoch profile.Epoch) *replication.Link {
 	if room := n.rooms.Get(name); room != nil {
-		for _, link := range room.standbys {
-			if link.Epoch == epoch {
-				return link
-			}
-		}
+		return room.standbys.GetLink(epoch)
 	}
 	return nil
 }
@@ -236,6 +236,8 @@ func (n *Node) getKnownOwner(name string) roster.Grant {
 	}
 	return roster.Grant{}
 }
+
+func (n *Node) isRoomHeld(name string) bool { return n.getKnownOwner(name).Address != "" }
 
 // yieldRoom ends this node's role in a room if owner supersedes it.
 func (n *Node) yieldRoom(name string, owner roster.Grant) {

@@ -91,7 +91,7 @@ func (n *Node) handleWitnessReply(witness string, reply *wire.WitnessReply) {
 
 func (s *standbyRoom) handleClientResponse(id protocol.MemberID) {
 	var roundTrip time.Duration
-	if state := s.members.Get(id); state != nil && state.Session.Replica != nil {
+	if state := s.replica.GetMember(id); state != nil && state.Session.Replica != nil {
 		roundTrip = state.Session.Replica.Media.RTT
 	}
 	s.evidence.HandleClientResponse(roundTrip)
@@ -109,12 +109,12 @@ func (n *Node) handleSilentRooms(names []string) {
 
 // HasOpenSession implements detector.Clients.
 func (s *standbyRoom) HasOpenSession() bool {
-	return slices.ContainsFunc(s.members.ListValues(), func(state *wire.MemberState) bool {
+	return slices.ContainsFunc(s.replica.ListMembers(), func(state *wire.MemberState) bool {
 		return state.Session.ID != 0 && !hasClientQuit(state)
 	})
 }
 
 // HasCheckableClient implements detector.Clients.
 func (s *standbyRoom) HasCheckableClient() bool {
-	return slices.ContainsFunc(s.members.ListValues(), s.isCheckable)
+	return slices.ContainsFunc(s.replica.ListMembers(), s.isCheckable)
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/sfu/detector"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+	"github.com/curvato/steadycall/internal/sfu/replication"
 	"github.com/curvato/steadycall/internal/sfu/session"
 )
 
@@ -43,14 +44,14 @@ func (n *Node) iterateConnectedClients(yield func(*mediaplane.Replica) bool) {
 
 func (n *Node) listOwnedPaths() (rooms [][]detector.PathTarget) {
 	for r := range n.rooms.IterateValues() {
-		links := slices.DeleteFunc(slices.Clone(r.standbys), func(link *standbyLink) bool { return !link.isLive() || link.peer.Load.HasMediaFault })
+		links := slices.DeleteFunc(slices.Clone(r.standbys.ListLinks()), func(link *replication.Link) bool { return !link.IsLive() || link.Peer.Load.HasMediaFault })
 		if len(links) == 0 || r.hasJustMoved() {
 			continue
 		}
 		link := links[n.mediaPath.GetStandbyIndex(len(links))]
 		var targets []detector.PathTarget
 		for m := range r.members.IterateValues() {
-			if m.isConnected() && link.canReach(m) {
+			if m.isConnected() && link.CanReach(&m.state) {
 				standbyKey := session.NewKey(mediaplane.RoomKey{Name: r.key.Name, Epoch: link.Epoch}, &m.state)
 				targets = append(targets, detector.PathTarget{Key: session.NewKey(r.key, &m.state), StandbyKey: standbyKey, Identity: m.state.Record.Identity})
 			}
@@ -64,7 +65,7 @@ func (n *Node) listStandbyPaths() (rooms [][]detector.PathTarget) {
 	for s := range n.standbyRooms.IterateValues() {
 		var targets []detector.PathTarget
 		// A stateful firewall admits the earlier members.
-		for _, state := range slices.Backward(s.members.ListValues()) {
+		for _, state := range slices.Backward(s.replica.ListMembers()) {
 			if replica := state.Session.Replica; replica != nil && s.isCheckable(state) && !detector.IsLossy(replica) {
 				targets = append(targets, detector.PathTarget{Key: session.NewKey(s.key, state), Identity: state.Record.Identity})
 			}

@@ -155,7 +155,7 @@ func (n *Node) moveUnservedRooms() {
 		return
 	}
 	for _, r := range n.rooms.ListValues() {
-		if r.move == nil && r.getMoveTarget() != nil {
+		if r.move == nil && r.standbys.GetMoveTarget() != nil {
 			r.move = &move{startTime: n.loop.Now()}
 		}
 	}

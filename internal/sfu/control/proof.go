@@ -9,6 +9,7 @@ import (
 	"github.com/curvato/steadycall/internal/media/beacon"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+	"github.com/curvato/steadycall/internal/sfu/replication"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -68,14 +69,14 @@ func (r *room) updateBeaconProof() {
 		state.clusterTerm.Start = max(state.clusterTerm.Start, n.drain.startTime)
 	}
 	proofTime := min(state.clusterTerm.End, n.gatewayInputTime.Add(claimDelay))
-	for _, link := range r.standbys {
+	for _, link := range r.standbys.ListLinks() {
 		// A standby cannot have taken the room before it was appointed.
-		link.inputTerm.End = cmp.Or(link.inputTerm.End, now)
-		link.inputTerm.Extend(link.peer.InputTime, beacon.MaxProofGap)
-		if !link.peer.IsClosed {
-			proofTime = min(proofTime, link.inputTerm.End)
-			if now.Sub(link.inputTerm.End) > beacon.MaxProofGap {
-				state.standbySilenceTime = max(state.standbySilenceTime, link.inputTerm.End)
+		link.InputTerm.End = cmp.Or(link.InputTerm.End, now)
+		link.InputTerm.Extend(link.Peer.InputTime, beacon.MaxProofGap)
+		if !link.Peer.IsClosed {
+			proofTime = min(proofTime, link.InputTerm.End)
+			if now.Sub(link.InputTerm.End) > beacon.MaxProofGap {
+				state.standbySilenceTime = max(state.standbySilenceTime, link.InputTerm.End)
 			}
 		}
 	}
@@ -106,7 +107,7 @@ func (r *room) updateBeaconProof() {
 
 // mayBeClaimedElsewhere reports whether a gateway is out of reach, and no standby's silence would reveal a partition.
 func (r *room) mayBeClaimedElsewhere() bool {
-	if slices.ContainsFunc(r.standbys, func(link *standbyLink) bool { return !link.peer.IsClosed }) {
+	if slices.ContainsFunc(r.standbys.ListLinks(), func(link *replication.Link) bool { return !link.Peer.IsClosed }) {
 		return false
 	}
 	silenceTime, _ := r.node.cluster.FindSilentGateways()
@@ -134,9 +135,9 @@ func (r *room) proveRosterByStore() {
 func (r *room) sendBeaconProof() {
 	state := &r.beaconProof
 	proof := beacon.Proof{Ownership: []beacon.Term{state.clusterTerm}, Roster: state.rosterTerm}
-	for _, link := range r.standbys {
-		if !link.peer.IsClosed {
-			proof.Ownership = append(proof.Ownership, link.inputTerm)
+	for _, link := range r.standbys.ListLinks() {
+		if !link.Peer.IsClosed {
+			proof.Ownership = append(proof.Ownership, link.InputTerm)
 		}
 	}
 	for _, m := range r.members.ListValues() {

@@ -25,7 +25,7 @@ func (m *member) isReclaimable() bool {
 
 // reclaimClients replaces the sessions of such clients once they are attached, and a write has shown that this node is the owner.
 func (r *room) reclaimClients() {
-	if r.writer == nil || r.isReclaiming || r.standbyLossTime == 0 || !slices.ContainsFunc(r.members.ListValues(), (*member).isReclaimable) {
+	if r.writer == nil || r.isReclaiming || r.standbys.GetLossTime() == 0 || !slices.ContainsFunc(r.members.ListValues(), (*member).isReclaimable) {
 		return
 	}
 	r.isReclaiming = true

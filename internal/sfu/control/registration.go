@@ -7,6 +7,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/sfu/replication"
 )
 
 // registrationDelay lets the registry's watch show a write before it counts as lost.
@@ -24,12 +25,12 @@ func (n *Node) handleRegistryChange([]*registry.Node) {
 		n.startIncarnation()
 	}
 	n.registerSelf()
-	n.peers.isOrderStale = true
+	n.peers.HandleRegistryChange()
 	// A large cluster changes often, and waits for the next maintenance.
-	if len(n.peers.candidates) < minPeerCount {
-		n.peers.updateWatches()
+	if len(n.peers.ListCandidates()) < replication.MinPeerCount {
+		n.updateWatches()
 	}
-	for _, candidate := range n.peers.candidates {
+	for _, candidate := range n.peers.ListCandidates() {
 		record, peer := n.registry.GetNode(candidate.Address), n.monitor.GetPeer(candidate.Address)
 		if record != nil && peer.Incarnation != record.Incarnation && (peer.IsClosed || peer.GetDelay() == 0) {
 			peer.SendHeartbeat()

@@ -8,12 +8,10 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/sfu/replication"
 )
 
 const (
-	// minFreeShare is the part of its capacity that a node must have free to receive a room, or else by which it must be emptier than the owner.
-	// It exceeds the noise of a measured capacity, on which rooms would otherwise circle among nodes that are all nearly full.
-	minFreeShare = 0.3
 	// maxRelocatingShare is the share of a node's participants in pending relocations above which a refused join starts no other.
 	// Those relocations free capacity for the join's retry, and the peers' reported loads do not include them yet.
 	maxRelocatingShare = 0.1
@@ -28,15 +26,10 @@ type relocation struct {
 	canReceive func(load wire.Load) bool
 }
 
-// getUsedShare returns the share of its capacity that a node with load would use with addedCount more participants.
-func getUsedShare(load wire.Load, addedCount int) float64 {
-	return float64(load.ReservedCount+addedCount) / float64(max(load.Capacity, 1))
-}
-
-// isMuchEmptier reports whether a node with load and this room would have minFreeShare fewer participants than the owner has.
+// isMuchEmptier reports whether a node with load and this room would have replication.MinFreeShare fewer participants than the owner has.
 // It compares counts, because an empty node has not measured its capacity.
 func (r *room) isMuchEmptier(load wire.Load) bool {
-	return float64(load.ReservedCount+r.reservedCount) <= (1-minFreeShare)*float64(r.node.reservedCount)
+	return float64(load.ReservedCount+r.reservedCount) <= (1-replication.MinFreeShare)*float64(r.node.reservedCount)
 }
 
 // moveIfOutgrown moves a room that was refused a member, if a peer can hold it with space to grow.
@@ -47,7 +40,7 @@ func (r *room) moveIfOutgrown() {
 	r.startRelocation(func(load wire.Load) bool {
 		// A first standby's free count has already set the room aside, as part of InheritedCount.
 		freeCount := load.GetFreeCount()
-		return freeCount > 2*r.participantCount && (freeCount > int(minFreeShare*float64(load.Capacity)) || r.isMuchEmptier(load))
+		return freeCount > 2*r.participantCount && (freeCount > int(replication.MinFreeShare*float64(load.Capacity)) || r.isMuchEmptier(load))
 	})
 }
 
@@ -64,32 +57,32 @@ func (n *Node) countRelocatingParticipants() (count int) {
 
 func (r *room) startRelocation(canReceive func(wire.Load) bool) {
 	if !r.isRelocating() {
-		r.relocation = &relocation{endTime: r.node.loop.Now().Add(retirementTimeout), canReceive: canReceive}
+		r.relocation = &relocation{endTime: r.node.loop.Now().Add(replication.RetirementTimeout), canReceive: canReceive}
 		r.advanceRelocation()
 	}
 }
 
 func (r *room) advanceRelocation() {
-	n, link, canReceive := r.node, r.getMoveTarget(), r.relocation.canReceive
+	n, link, canReceive := r.node, r.standbys.GetMoveTarget(), r.relocation.canReceive
 	switch {
 	case r.move != nil || link == nil || n.loop.Now() > r.relocation.endTime:
-	case !link.peer.Load.IsDegraded() && canReceive(link.peer.Load):
+	case !link.Peer.Load.IsDegraded() && canReceive(link.Peer.Load):
 		// The relocation waits, since a move would defer the room's joins.
 		if r.isOptionalMovePostponed(link) {
 			return
 		}
 		r.move = &move{startTime: n.loop.Now(), isOptional: true}
-	case link.retirementTime != 0 || r.appointed != nil:
+	case link.IsRetiring() || r.standbys.IsAppointing():
 		return
-	case r.getReplaceableStandby() == link && !n.store.hasRecentlyFailed() && !n.isRecovering():
-		destination, _ := n.peers.chooseDestination(func(peer *liveness.Peer) float64 {
+	case r.standbys.GetReplaceableLink() == link && !n.store.hasRecentlyFailed() && !n.isRecovering():
+		destination, _ := n.peers.ChooseDestination(func(peer *liveness.Peer) float64 {
 			load := peer.Load
 			if load.InheritedCount += r.reservedCount; !canReceive(load) {
 				return math.Inf(1)
 			}
-			return getUsedShare(load, r.reservedCount)
+			return load.GetUsedShare(r.reservedCount)
 		})
-		if destination != nil && r.replaceFirstStandby(link, destination) {
+		if destination != nil && r.standbys.ReplaceFirstStandby(link, destination) {
 			return
 		}
 	}
@@ -119,7 +112,7 @@ func (n *Node) relocateRooms() {
 		}
 		r.startRelocation(func(load wire.Load) bool {
 			// Unlike a measured capacity, the participant limit has no noise.
-			return getUsedShare(load, r.reservedCount) <= 1 && (n.participantCount > resources.MaxParticipants || r.isMuchEmptier(load))
+			return load.GetUsedShare(r.reservedCount) <= 1 && (n.participantCount > resources.MaxParticipants || r.isMuchEmptier(load))
 		})
 		if r.isRelocating() {
 			return

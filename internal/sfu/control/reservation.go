@@ -58,11 +58,11 @@ func (r *room) admitFirstJoin(a *attachment) bool {
 // startReservationCheck defers the room's joins if this node could not also inherit a peer's room of the same size.
 func (r *room) startReservationCheck() {
 	n := r.node
-	if !n.peers.hasPossibleTarget() || r.admitBesideReservation(r.expectedCount) == nil {
+	if !n.peers.HasPossibleTarget() || r.admitBesideReservation(r.expectedCount) == nil {
 		return
 	}
 	r.reservation.isPending = true
-	r.checkStandbys()
+	r.standbys.CheckStandbys()
 	n.loop.RunAfter(maxReplicationLag+time.Duration(n.config.Random.Int64N(int64(maxReservationJitter))), r.finishReservationCheck)
 }
 
@@ -87,6 +87,6 @@ func (r *room) finishReservationCheck() {
 func (r *room) admitBesideReservation(count int) *protocol.Error {
 	n := r.node
 	load := n.getLoad()
-	load.InheritedCount -= n.peers.estimateUnreplicatedShare(0)
+	load.InheritedCount -= n.estimateUnreplicatedShare(0)
 	return n.getResources().GetMemberCapacity().Admit(load, count)
 }

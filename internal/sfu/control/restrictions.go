@@ -38,10 +38,12 @@ func (r *room) loadEnforcement() {
 		ledger.HandleCommit()
 		r.scheduleEnforcement()
 	}
-	for _, link := range r.standbys {
+	for _, link := range r.standbys.ListLinks() {
 		// The previous owner may have dropped an adopted standby just before its failure.
-		link.isDeclined = link.isDeclined || link.isDropped()
-		link.handleVersionAck(link.ackedVersion)
+		if link.IsDropped() {
+			link.MarkDeclined()
+		}
+		r.handleVersionAck(link.Grant, link.GetAckedVersion())
 	}
 }
 
@@ -53,19 +55,15 @@ func (r *room) enforceRestriction(restriction enforcement.Restriction, reply fun
 	r.enforcement.requests = append(r.enforcement.requests, request)
 	// The write also proves that no later owner has the members, and drops the silent standbys.
 	r.writer.StageHeader()
-	r.checkStandbys()
+	r.standbys.CheckStandbys()
 	r.writer.RunAfterCommit(func() {
 		if r.isClosed {
 			return
 		}
 		request.isStored = true
 		r.enforcement.ledger.ExpediteDismissals()
-		r.checkStandbys()
-		for _, link := range r.standbys {
-			if link.ackedVersion < restriction.Version {
-				link.timer.SetNoLaterThan(r.node.loop.Now())
-			}
-		}
+		r.standbys.CheckStandbys()
+		r.standbys.RequestVersionAcks(restriction.Version)
 		r.scheduleEnforcement()
 	})
 }
@@ -111,7 +109,7 @@ func (r *room) answerRequest(request *restrictionRequest) (isAnswered bool) {
 	switch {
 	case !request.isStored:
 	// The appointment of standbys that are to keep a copy of the restriction is awaited too.
-	case r.appointed == nil && ledger.IsEnforced(request.Restriction):
+	case !r.standbys.IsAppointing() && ledger.IsEnforced(request.Restriction):
 		request.reply(wire.AdminReply{Enforcement: &wire.Enforcement{IsEnforced: true}})
 		return true
 	case now >= request.progressTime:
@@ -121,11 +119,10 @@ func (r *room) answerRequest(request *restrictionRequest) (isAnswered bool) {
 	return false
 }
 
-// handleVersionAck takes the roster version that the standby's replica has reached.
-func (l *standbyLink) handleVersionAck(version uint64) {
-	l.ackedVersion = version
-	if r := l.room; r.writer != nil {
-		r.enforcement.ledger.HandleHolderAck(l.Grant, version)
+// handleVersionAck takes the roster version that the replica with grant has reached.
+func (r *room) handleVersionAck(grant roster.Grant, version uint64) {
+	if r.writer != nil {
+		r.enforcement.ledger.HandleHolderAck(grant, version)
 		r.scheduleEnforcement()
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/curvato/steadycall/internal/sfu/detector"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/sfu/outbox"
+	"github.com/curvato/steadycall/internal/sfu/replication"
 	"github.com/curvato/steadycall/internal/sfu/session"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -63,8 +64,6 @@ type room struct {
 	claimProbe    claimProbe
 	beaconProof   beaconProof
 	sizeLimit     roomSizeLimit
-	// standbyLossTime is when the latest standby to fail last answered, or 0.
-	standbyLossTime eventloop.Time
 	// isRecovered means that the room was claimed with members and without a replica, and isReclaiming that reclaimClients awaits its write.
 	isRecovered, isReclaiming bool
 	// rateLimiters holds, by identity, the buckets that are not full.
@@ -74,9 +73,8 @@ type room struct {
 	pacedMembers []*member
 
 	sessionConfig *session.Config
-	// standbys is in epoch order. appointed replaces it once the new grants are committed.
-	standbys, appointed []*standbyLink
-	move                *move
+	standbys      *replication.Group
+	move          *move
 	// relocation is nil unless this node lacks the capacity for the room.
 	relocation *relocation
 	// previousOwner is the address from which the room was taken at takeoverTime.
@@ -105,6 +103,7 @@ func (n *Node) addRoom(key mediaplane.RoomKey) *room {
 		attachments: map[*attachment]struct{}{}, rateLimiters: map[string]wire.RateLimiter{}, lastSerial: uint64(key.Epoch) << serialBits,
 		growthEndTime: n.loop.Now().Add(growthPeriod), occupiedTime: n.loop.Now(), attachedTime: n.loop.Now(),
 	}
+	r.standbys = r.newStandbyGroup()
 	r.sessionConfig = r.newSessionConfig()
 	r.timer = n.loop.RunAfter(roomTickInterval, r.runTick)
 	n.rooms.Put(key.Name, r)
@@ -170,7 +169,7 @@ func (r *room) updateCounts() {
 	n.reservedCount += reservedCount - r.reservedCount
 	r.participantCount, r.reservedCount = participantCount, reservedCount
 	replicatedCount := 0
-	if len(r.standbys) > 0 && n.loop.Now() >= r.replicationLagEndTime {
+	if len(r.standbys.ListLinks()) > 0 && n.loop.Now() >= r.replicationLagEndTime {
 		replicatedCount = reservedCount
 	}
 	n.replicatedCount += replicatedCount - r.replicatedCount
@@ -180,7 +179,7 @@ func (r *room) updateCounts() {
 		n.hintedCount += reservedCount - participantCount - r.hintedCount
 		r.hintedCount = reservedCount - participantCount
 	}
-	r.updateStandbyLoads()
+	r.standbys.UpdateLoads()
 }
 
 func (r *room) runTick() {
@@ -199,7 +198,7 @@ func (r *room) runTick() {
 	r.encodedRoster = encodedRoster{}
 	r.dropClosedResumes()
 	r.node.resumeQueue.enqueue(r)
-	r.sendReplication()
+	r.standbys.SendChanges()
 	if r.speakers.reported != nil {
 		r.reportSpeakers()
 	}
@@ -260,7 +259,7 @@ func (r *room) close(owner roster.Grant, closeDelay time.Duration) {
 	r.timer.Stop()
 	r.outbox.Close()
 	r.archiveRoster()
-	r.dropStandbys(owner)
+	r.standbys.Close(owner)
 	r.updateCounts()
 	n.rooms.Delete(r.key.Name)
 	for _, member := range r.members.ListValues() {

@@ -41,7 +41,7 @@ func (r *room) installWriter(previous roster.Header, writer *roster.Writer) {
 	r.updateCounts()
 	r.continueResumes()
 	r.runDeferred()
-	r.checkStandbys()
+	r.standbys.CheckStandbys()
 }
 
 // runAfterLoad calls callback once the roster can be written.

@@ -40,7 +40,7 @@ func (n *Node) checkSizeLimits() {
 
 func (r *room) applySizeVerdict(verdict detector.SizeVerdict) {
 	r.sizeLimit.termStart = verdict.StartTime
-	if link := r.findHealthyTarget(); link != nil && verdict.ShouldMoveTo(link.peer.Load) {
+	if link := r.findHealthyTarget(); link != nil && verdict.ShouldMoveTo(link.Peer.Load) {
 		r.logger.Warn("large packets of the room's clients are lost, and small ones are not; moving it")
 		r.move = &move{startTime: r.node.loop.Now()}
 		r.advanceMove()

@@ -101,7 +101,7 @@ func (n *Node) GetStatus() Status {
 			Name: room.key.Name, Epoch: room.key.Epoch, OwnerAddress: n.self.Address, ParticipantCount: room.members.GetCount(),
 			RosterVersion: room.rosterVersion,
 		}
-		if link := room.getLiveStandby(); link != nil {
+		if link := room.standbys.GetLiveLink(); link != nil {
 			roomStatus.StandbyAddress = link.Address
 		}
 		for _, member := range room.members.ListValues() {
@@ -117,8 +117,8 @@ func (n *Node) GetStatus() Status {
 	for _, standby := range n.standbyRooms.ListValues() {
 		status.StandbyRooms = append(status.StandbyRooms, RoomStatus{
 			Name: standby.key.Name, Epoch: standby.key.Epoch, OwnerAddress: standby.owner.Address, StandbyAddress: n.self.Address,
-			ParticipantCount: standby.members.GetCount(), ProtectedCount: standby.checkedPaths.GetCount(),
-			RosterVersion: standby.rosterVersion,
+			ParticipantCount: standby.replica.GetMemberCount(), ProtectedCount: standby.replica.GetReachableCount(),
+			RosterVersion: standby.replica.GetStatus().RosterVersion,
 		})
 	}
 	return status

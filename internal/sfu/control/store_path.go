@@ -99,9 +99,9 @@ func (p *storePath) giveUpRooms() {
 	n := p.node
 	isOverdue := n.monitor.GetRunningTime().Sub(p.peerProofTime) > storeIsolationTimeout+abandonTimeout
 	for _, r := range n.rooms.ListValues() {
-		switch target := r.getMoveTarget(); {
+		switch target := r.standbys.GetMoveTarget(); {
 		case r.move != nil:
-		case target != nil && !target.peer.Load.IsStoreUnreachable:
+		case target != nil && !target.Peer.Load.IsStoreUnreachable:
 			r.move = &move{startTime: n.loop.Now()}
 			r.advanceMove()
 		case isOverdue || r.members.GetCount() == 0:

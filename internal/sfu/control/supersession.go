@@ -8,6 +8,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/detector"
+	"github.com/curvato/steadycall/internal/sfu/replication"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -80,7 +81,7 @@ func (r *room) hasSupersessionSigns() bool {
 		}
 	}
 	// A lost standby that had taken over would have taken the senders, as this node has after its own takeover.
-	hasLostStandby := slices.ContainsFunc(r.standbys, func(link *standbyLink) bool { return link.hasFailed() && len(link.paths) > 0 })
+	hasLostStandby := slices.ContainsFunc(r.standbys.ListLinks(), func(link *replication.Link) bool { return link.HasFailed() && link.HasPaths() })
 	isCallHere := sendingCount > 0 && (hasLostStandby || r.previousOwner != "")
 	isInMajority := n.cluster.ReachesMajority(func(peer *liveness.Peer) bool { return peer.IsUp(detector.StandbyTimeout) })
 	if departedCount > sendingCount {
@@ -141,7 +142,7 @@ func (r *room) hasRecentPeerLoss() bool {
 	isJustLost := func(peer *liveness.Peer) bool {
 		return peer.IsDown(detector.InquiryDelay) && peer.GetDelay() < detector.DepartureWindow
 	}
-	return r.node.loop.Now().Sub(r.standbyLossTime) < detector.DepartureWindow || slices.ContainsFunc(r.node.monitor.ListPeers(), isJustLost)
+	return r.node.loop.Now().Sub(r.standbys.GetLossTime()) < detector.DepartureWindow || slices.ContainsFunc(r.node.monitor.ListPeers(), isJustLost)
 }
 
 // announceClaim has the gateways tell previousOwner of this node's committed claim, unless it has handed the room over.

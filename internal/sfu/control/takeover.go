@@ -21,46 +21,46 @@ const (
 
 // isCheckable reports whether the member has answered an offer that lists this node, and is expected to answer its checks.
 func (s *standbyRoom) isCheckable(state *wire.MemberState) bool {
-	return !hasClientQuit(state) && s.isOffered(state) && (state.Session.ICE.RemoteUsername != "" || s.checkedPaths.Get(state.Record.ID) != nil)
+	return !hasClientQuit(state) && s.replica.IsOffered(state) && (state.Session.ICE.RemoteUsername != "" || s.replica.CanReach(state.Record.ID))
 }
 
 // promote makes this node the owner. Media and signalling continue at once;
 // only roster writes wait for the claim in the store.
 func (s *standbyRoom) promote(isPlanned bool) {
-	n, now := s.node, s.node.loop.Now()
+	n, now, status := s.node, s.node.loop.Now(), s.replica.GetStatus()
 	s.unregister()
 	r := n.addRoom(s.key)
-	r.rosterVersion, r.expectedCount = s.rosterVersion, s.reservedCount
-	if s.hintLifetime > 0 {
-		r.isHinted, r.growthEndTime = true, s.replicationTime.Add(s.hintLifetime)
+	r.rosterVersion, r.expectedCount = status.RosterVersion, status.ReservedCount
+	if status.HintLifetime > 0 {
+		r.isHinted, r.growthEndTime = true, status.ReceiveTime.Add(status.HintLifetime)
 	}
-	r.lastSerial = max(r.lastSerial, s.lastSerial+serialJump)
-	if s.otherStandby != nil && !s.isSecond {
-		r.adoptStandby(*s.otherStandby)
+	r.lastSerial = max(r.lastSerial, status.LastSerial+serialJump)
+	if status.OtherStandby != nil && !status.IsSecond {
+		r.standbys.Adopt(*status.OtherStandby)
 	}
-	r.takeoverTime, r.isFromDrain = now, isPlanned && s.isOwnerDraining
+	r.takeoverTime, r.isFromDrain = now, isPlanned && status.IsDraining
 	r.sessionConfig.Takeover = session.Takeover{Time: now, IsDrain: r.isFromDrain}
 	if !isPlanned {
 		r.previousOwner, r.sessionConfig.Takeover.FailureTime = s.owner.Address, s.watch.peer.AnsweredTime
-		n.bursts.RecordTakeover(now, s.members.GetCount())
+		n.bursts.RecordTakeover(now, s.replica.GetMemberCount())
 	}
-	for _, state := range s.members.ListValues() {
+	for _, state := range s.replica.ListMembers() {
 		m := r.newMember()
 		m.state, m.presenceTime = *state, m.presenceTime.Add(-state.AbsenceDuration)
 		r.members.Put(state.Record.ID, m)
 		m.negotiator.Inherit(s.owner.Epoch)
 	}
-	r.inheritDataStatus(s)
+	r.inheritDataStatus(status)
 	n.handleSurge()
 	r.sendCommand(mediaplane.PromoteRoom{Room: s.key})
 	r.updateBeaconProof()
 	r.awaitSenders()
 	r.updateCounts()
-	r.sendReplication()
+	r.standbys.SendChanges()
 	r.announceOwnership()
 	r.sendLocation(s.owner.Address)
-	if s.isSecond {
-		r.sendLocation(s.otherStandby.Address)
+	if status.IsSecond {
+		r.sendLocation(status.OtherStandby.Address)
 	}
 	r.claimHeader()
 	n.loop.RunAfter(session.SettleDelay, func() {

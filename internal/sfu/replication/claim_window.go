@@ -1,4 +1,4 @@
-package control
+package replication
 
 import (
 	"slices"
@@ -15,40 +15,40 @@ import (
 const claimWindow = 700 * time.Millisecond
 
 // mayBeClaiming reports whether the standby has failed, and its process may still hold the grant.
-func (l *standbyLink) mayBeClaiming() bool {
-	hasRestarted := l.peer.Incarnation != 0 && l.peer.Incarnation != l.Incarnation
-	return l.hasFailed() && !l.isDeclined && !hasRestarted && !l.room.node.hasHolderExited(l.Grant)
+func (l *Link) mayBeClaiming() bool {
+	hasRestarted := l.Peer.Incarnation != 0 && l.Peer.Incarnation != l.Incarnation
+	return l.HasFailed() && !l.isDeclined && !hasRestarted && !l.hasExited()
 }
 
 // runAfterClaimWindow calls callback once the store has worked for long enough that each of links could have claimed
 // the room. It does not if the room closes first.
-func (r *room) runAfterClaimWindow(links []*standbyLink, callback func()) {
-	n := r.node
-	if r.isClosed {
+func (g *Group) runAfterClaimWindow(links []*Link, callback func()) {
+	config := &g.peers.config
+	if g.isClosed {
 		return
 	}
 	readStore := func(next func()) {
-		n.storePath.readProbeKey(func(err error) {
+		config.ProbeStore(func(err error) {
 			switch {
-			case r.isClosed:
+			case g.isClosed:
 			case err != nil:
-				n.loop.RunAfter(roster.RetryInterval, func() { r.runAfterClaimWindow(links, callback) })
+				g.loop.RunAfter(roster.RetryInterval, func() { g.runAfterClaimWindow(links, callback) })
 			default:
 				next()
 			}
 		})
 	}
-	if !slices.ContainsFunc(links, (*standbyLink).mayBeClaiming) {
+	if !slices.ContainsFunc(links, (*Link).mayBeClaiming) {
 		callback()
 		return
 	}
 	readStore(func() {
 		// A standby whose connection has closed takes over at once, so it has claimed by now if the store was healthy.
-		isSilent := slices.ContainsFunc(links, func(link *standbyLink) bool { return link.mayBeClaiming() && !link.peer.IsClosed })
-		if !isSilent && !n.store.hasRecentlyFailed() && !n.store.WasRecentlyLate() {
+		isSilent := slices.ContainsFunc(links, func(link *Link) bool { return link.mayBeClaiming() && !link.Peer.IsClosed })
+		if !isSilent && !config.HasStoreFailed() && !config.WasStoreLate() {
 			callback()
 		} else {
-			n.loop.RunAfter(claimWindow, func() { readStore(callback) })
+			g.loop.RunAfter(claimWindow, func() { readStore(callback) })
 		}
 	})
 }

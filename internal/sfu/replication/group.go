@@ -1,0 +1,249 @@
+// Package replication keeps the standbys of rooms: it chooses and appoints them, and sends them the owner's state.
+//
+// On the owner, a [Group] has a [Link] for each standby of one set of media sessions, which is a room or a section of
+// one. It reads that state through [Source]. A node's groups share [Peers], from which standbys are chosen, and
+// [Payloads], which copies data messages. On a standby, a [Replica] applies the messages of a Link.
+//
+// Invariants:
+//   - A standby is released only after the commit that drops its grant, or when its Group closes.
+//   - A standby that the committed header has dropped is sent no further state.
+//   - At most one appointment of a Group waits for the store.
+//   - A Replica never goes back to an older roster version.
+//   - A payload counts as copied only when the incarnation in the standby's grant has acknowledged it.
+package replication
+
+import (
+	"iter"
+	"log/slog"
+	"slices"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/sfu/datalog"
+	"github.com/curvato/steadycall/internal/sfu/detector"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// Source is the state that a Group replicates.
+type Source interface {
+	// GetWriter and GetDataLog return nil until the owner's claim has committed.
+	GetWriter() *roster.Writer
+	GetDataLog() *datalog.Log
+	// GetMember returns nil for a member that has left.
+	GetMember(id protocol.MemberID) *wire.MemberState
+	// IterateMembers yields the members in ID order.
+	IterateMembers() iter.Seq[*wire.MemberState]
+	// GetReservedCount returns the number of participants for which a standby keeps capacity.
+	GetReservedCount() int
+	GetMove() Move
+	// NewMessage returns a message with the fields that are the same for every standby.
+	NewMessage() *wire.Replication
+	// NeedsStandbys reports whether any state must outlast this node and the store.
+	NeedsStandbys() bool
+	// HasWaitingRestriction reports whether a mute or a removal waits for the standbys.
+	HasWaitingRestriction() bool
+}
+
+// Move is the state of a planned takeover. It is zero if there is none.
+type Move struct {
+	IsPending bool
+	// Target is the standby that has been told to take over, or nil.
+	Target *Link
+	// IsOptional means that a full target refuses it.
+	IsOptional bool
+}
+
+// Observer takes the events of a Group.
+type Observer interface {
+	// HandleDrop precedes the release of a standby whose grant has ended.
+	HandleDrop(link *Link)
+	// HandleAppointment follows the commit of new grants, and precedes their first messages.
+	HandleAppointment()
+	// HandlePayloadAck means that GetHolders may return a higher index.
+	HandlePayloadAck()
+	// HandleFetchedPayloads means that the data log has more messages to deliver.
+	HandleFetchedPayloads()
+}
+
+// Group is the owner's set of standbys for one Source.
+type Group struct {
+	peers    *Peers
+	payloads *Payloads
+	loop     *eventloop.Loop
+	logger   *slog.Logger
+	room     string
+	source   Source
+	observer Observer
+	// standbys is in epoch order. appointed replaces it once the new grants are committed.
+	standbys, appointed []*Link
+	lossTime            eventloop.Time
+	fetch               payloadFetch
+	isClosed            bool
+}
+
+// GroupConfig configures a Group.
+type GroupConfig struct {
+	Room     string
+	Logger   *slog.Logger
+	Peers    *Peers
+	Payloads *Payloads
+	Source   Source
+	Observer Observer
+}
+
+// NewGroup returns a Group without standbys.
+func NewGroup(config GroupConfig) *Group {
+	g := &Group{
+		peers: config.Peers, payloads: config.Payloads, loop: config.Peers.config.Loop, logger: config.Logger,
+		room: config.Room, source: config.Source, observer: config.Observer,
+	}
+	g.peers.groups.Put(g.room, g)
+	return g
+}
+
+// ListLinks returns the standbys in epoch order. The caller must not modify the slice.
+func (g *Group) ListLinks() []*Link { return g.standbys }
+
+// GetLink returns the standby with epoch, or nil.
+func (g *Group) GetLink(epoch profile.Epoch) *Link {
+	for _, link := range g.standbys {
+		if link.Epoch == epoch {
+			return link
+		}
+	}
+	return nil
+}
+
+// GetLiveLink returns the first standby that holds the room and answers, or nil.
+func (g *Group) GetLiveLink() *Link {
+	for _, link := range g.standbys {
+		if link.IsLive() {
+			return link
+		}
+	}
+	return nil
+}
+
+// IsAppointing reports whether a change of the standbys waits for the store.
+func (g *Group) IsAppointing() bool { return g.appointed != nil }
+
+// GetLossTime returns when the latest standby to fail last answered, or 0.
+func (g *Group) GetLossTime() eventloop.Time { return g.lossTime }
+
+// IsProtected reports whether a live standby can reach the client of member.
+func (g *Group) IsProtected(member *wire.MemberState) bool {
+	return slices.ContainsFunc(g.standbys, func(link *Link) bool { return link.IsLive() && link.CanReach(member) })
+}
+
+// GetMoveTarget returns the first standby that could take the room and keep it, or nil.
+func (g *Group) GetMoveTarget() (fallback *Link) {
+	for _, link := range g.standbys {
+		switch load := &link.Peer.Load; {
+		case !link.IsLive() || load.IsDraining || link.Peer.IsDown(detector.SuspicionTimeout):
+		case g.peers.config.IsUnserved() && (!load.HasGateway || load.IsStoreIsolated):
+		case !load.IsStoreIsolated && !load.HasMediaFault && !link.isCutOffFromClients():
+			return link
+		case fallback == nil:
+			fallback = link
+		}
+	}
+	return fallback
+}
+
+// listStagedLinks returns the standbys that the staged header names.
+func (g *Group) listStagedLinks() []*Link {
+	if g.appointed != nil {
+		return g.appointed
+	}
+	return g.standbys
+}
+
+// MarkChanged schedules the replication of the member with id: at once if isUrgent, and otherwise with SendChanges.
+func (g *Group) MarkChanged(id protocol.MemberID, isUrgent bool) {
+	for _, link := range g.standbys {
+		link.changedIDs.Put(id, id)
+		if isUrgent {
+			link.changeDueTime = 0
+			link.scheduleMessage()
+		}
+	}
+}
+
+// SendChanges sends one message to each standby.
+func (g *Group) SendChanges() {
+	for _, link := range g.standbys {
+		link.SendChanges()
+	}
+}
+
+// RequestVersionAcks schedules a message to each standby that has not acknowledged rosterVersion.
+func (g *Group) RequestVersionAcks(rosterVersion uint64) {
+	for _, link := range g.standbys {
+		if link.ackedVersion < rosterVersion {
+			link.scheduleMessage()
+		}
+	}
+}
+
+// RunAfterReplication calls callback once each standby has the present state, or has
+// failed. Callbacks run in the order of the calls.
+func (g *Group) RunAfterReplication(callback func()) {
+	pendingCount := 1
+	finishOne := func() {
+		if pendingCount--; pendingCount == 0 {
+			callback()
+		}
+	}
+	for _, link := range g.standbys {
+		if !link.HasFailed() || len(link.waiters) > 0 {
+			pendingCount++
+			link.waiters = append(link.waiters, ackWaiter{link.sequence + 1, finishOne})
+			link.scheduleMessage()
+		}
+	}
+	finishOne()
+}
+
+// RunAfterReplicatedCommit is RunAfterReplication for the staged state.
+// A room that was claimed empty first appoints the standbys that this state needs.
+func (g *Group) RunAfterReplicatedCommit(callback func()) {
+	writer := g.source.GetWriter()
+	writer.RunAfterCommit(func() {
+		if len(g.standbys) > 0 || g.isClosed {
+			g.RunAfterReplication(callback)
+			return
+		}
+		g.CheckStandbys()
+		writer.RunAfterCommit(func() { g.RunAfterReplication(callback) })
+	})
+}
+
+// Close ends the replication. The standbys that rank after successor are not released, because it continues their grants.
+func (g *Group) Close(successor roster.Grant) {
+	for _, link := range g.appointed {
+		link.setLoad(0, 0)
+	}
+	links := g.standbys
+	g.standbys, g.appointed, g.isClosed = nil, nil, true
+	g.peers.groups.Delete(g.room)
+	isAdopted := false
+	for _, link := range links {
+		if link.waiters = nil; isAdopted {
+			link.stop()
+		} else {
+			link.release()
+		}
+		isAdopted = isAdopted || link.Grant == successor
+	}
+}
+
+func (g *Group) hasMember(isMatch func(*wire.MemberState) bool) bool {
+	for member := range g.source.IterateMembers() {
+		if isMatch(member) {
+			return true
+		}
+	}
+	return false
+}

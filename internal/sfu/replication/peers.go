@@ -1,0 +1,237 @@
+package replication
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/liveness"
+	"github.com/curvato/steadycall/internal/cluster/placement"
+	"github.com/curvato/steadycall/internal/cluster/registry"
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/sorted"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/sfu/detector"
+)
+
+const (
+	// MinPeerCount and maxPeerCount limit the live peers over which a node spreads its standbys, one for each
+	// participantsPerPeer. More
+	// peers share a failure more thinly, which lets small nodes absorb a large one. Each costs 20 heartbeats a second.
+	MinPeerCount, maxPeerCount = 8, 20
+	participantsPerPeer        = 40
+	// The heartbeat intervals to a node's standbys, and to peers with no duty.
+	standbyHeartbeatInterval = 200 * time.Millisecond
+	idleHeartbeatInterval    = time.Second
+)
+
+// Config is the environment of a node's replication.
+type Config struct {
+	Loop    *eventloop.Loop
+	Monitor *liveness.Monitor
+	Network wire.Network
+	// Self is this node's record.
+	Self *registry.Node
+	// ListNodes returns the nodes of the cell.
+	ListNodes func() []*registry.Node
+	// GetArchivedCopy returns the roster that an earlier owner has sent, or nil.
+	GetArchivedCopy func(room string) *roster.Copy
+	// HasStoreFailed and WasStoreLate report a recent failure of the store, and a recent late reply.
+	HasStoreFailed, WasStoreLate func() bool
+	// ProbeStore reads any key.
+	ProbeStore func(done func(error))
+	// HasNoInput reports whether this node hears no other process, and IsUnserved whether only others have a gateway.
+	HasNoInput, IsUnserved func() bool
+	// IsDraining reports whether this node is giving up its rooms.
+	IsDraining func() bool
+}
+
+// Peers is the bounded set of nodes among which this node chooses standbys.
+type Peers struct {
+	config Config
+	groups sorted.Map[string, *Group]
+	// ordered is every other node of the cell, most preferred first, and candidates the prefix of it that is watched.
+	ordered, candidates []*registry.Node
+	isOrderStale        bool
+	// assignedCounts holds, by rank and address, the participants that each standby covers.
+	assignedCounts [wire.MaxStandbys]map[string]int
+	// cutOffExpiryTimes holds, by address, the peers that reach no client of this node.
+	cutOffExpiryTimes map[string]eventloop.Time
+}
+
+// NewPeers returns Peers without candidates.
+func NewPeers(config Config) *Peers {
+	return &Peers{
+		config: config, assignedCounts: [wire.MaxStandbys]map[string]int{{}, {}},
+		cutOffExpiryTimes: map[string]eventloop.Time{},
+	}
+}
+
+// HandleRegistryChange makes the next UpdateWatches order the nodes again.
+func (s *Peers) HandleRegistryChange() { s.isOrderStale = true }
+
+// ListCandidates returns the watched nodes, most preferred first. The caller must not modify the slice.
+func (s *Peers) ListCandidates() []*registry.Node { return s.candidates }
+
+// Duties is what decides which peers a node watches.
+type Duties struct {
+	// ReservedCount is the sum over the rooms that the node owns.
+	ReservedCount int
+	// Owners are the addresses for which it stands by, and NextStandbys those that it would adopt in a takeover.
+	Owners, NextStandbys []string
+}
+
+// UpdateWatches extends the candidates past unusable nodes, and sets every heartbeat interval.
+func (s *Peers) UpdateWatches(duties Duties) {
+	if s.isOrderStale {
+		s.ordered, s.isOrderStale = placement.OrderPeers(*s.config.Self, s.config.ListNodes()), false
+	}
+	intervals := map[string]time.Duration{}
+	usableCount := 0
+	s.candidates = nil
+	for index, candidate := range s.ordered {
+		if usableCount == min(max(duties.ReservedCount/participantsPerPeer, MinPeerCount), maxPeerCount) {
+			break
+		}
+		s.candidates = s.ordered[:index+1]
+		intervals[candidate.Address] = idleHeartbeatInterval
+		peer := s.config.Monitor.GetPeer(candidate.Address)
+		if peer == nil {
+			peer = s.config.Monitor.Watch(candidate.Address, idleHeartbeatInterval, 0)
+		}
+		if !peer.IsDown(detector.StandbyTimeout) && !peer.Load.IsDraining {
+			usableCount++
+		}
+	}
+	// A takeover must not wait for a connection to the next standby.
+	for _, address := range duties.NextStandbys {
+		if intervals[address] == 0 {
+			intervals[address] = s.config.Monitor.Watch(address, idleHeartbeatInterval, 0).Interval
+		}
+	}
+	for _, counts := range s.assignedCounts {
+		for address := range counts {
+			intervals[address] = standbyHeartbeatInterval
+		}
+	}
+	for _, address := range duties.Owners {
+		intervals[address] = liveness.TickInterval
+	}
+	for _, peer := range s.config.Monitor.ListPeers() {
+		if peer.Interval = intervals[peer.Address]; peer.Interval == 0 {
+			s.config.Monitor.Unwatch(peer.Address)
+		}
+	}
+}
+
+// chooseStandby returns the best live one of candidates for the rank after the standbys in earlier, or nil.
+func (s *Peers) chooseStandby(candidates []*registry.Node, earlier []wire.Standby) *registry.Node {
+	var best *registry.Node
+	var bestScore float64
+	for _, candidate := range candidates {
+		peer := s.config.Monitor.GetPeer(candidate.Address)
+		isTaken, isSameZone := false, candidate.Zone == s.config.Self.Zone
+		for _, standby := range earlier {
+			// Data messages wait for each standby, so a stalling peer serves only a room that has no other.
+			isTaken = isTaken || standby.Address == candidate.Address || peer.Load.IsStalling
+			isSameZone = isSameZone || standby.Zone == candidate.Zone
+		}
+		if isTaken || !s.canStandBy(candidate) {
+			continue
+		}
+		score := placement.ScoreStandby(peer.Load, s.assignedCounts[min(len(earlier), wire.MaxStandbys-1)][candidate.Address], isSameZone)
+		if best == nil || score < bestScore {
+			best, bestScore = candidate, score
+		}
+	}
+	return best
+}
+
+func (s *Peers) canStandBy(candidate *registry.Node) bool {
+	peer := s.config.Monitor.GetPeer(candidate.Address)
+	return !peer.IsDown(detector.SuspicionTimeout/2) && peer.Incarnation == candidate.Incarnation && !peer.Load.IsDraining
+}
+
+// ChooseDestination returns the healthy candidate, of any zone, with the lowest finite getScore, or nil.
+func (s *Peers) ChooseDestination(getScore func(*liveness.Peer) float64) (best *registry.Node, bestScore float64) {
+	bestScore = math.Inf(1)
+	for _, candidate := range s.listSuccessors() {
+		peer := s.config.Monitor.GetPeer(candidate.Address)
+		if score := getScore(peer); score < bestScore && s.canStandBy(candidate) && !peer.Load.IsDegraded() && !peer.Load.IsStoreUnreachable {
+			best, bestScore = candidate, score
+		}
+	}
+	return best, bestScore
+}
+
+// Rebalance makes the best peer the first standby of at most one room, if its present
+// one shares this node's zone, lacks capacity, or if the best is underloaded.
+// So the next failure fills a node that has returned empty. The rooms themselves
+// stay, because moving one costs its clients as much as a failure does.
+// reservedCount is the sum over the node's rooms.
+func (s *Peers) Rebalance(reservedCount int) {
+	best := s.chooseStandby(s.listSuccessors(), nil)
+	if best == nil || s.config.Monitor.IsStalling() || s.config.Monitor.GetPeer(best.Address).Load.IsDegraded() {
+		return
+	}
+	getScore := func(address, zone string, addedCount int) float64 {
+		load := s.config.Monitor.GetPeer(address).Load
+		// A stall or a silence usually passes, and a replacement would add to the overload behind it.
+		load.IsStalling, load.IsMediaSilent = false, false
+		return placement.ScoreStandby(load, s.assignedCounts[0][address]+addedCount, zone == s.config.Self.Zone)
+	}
+	for g := range s.groups.IterateValues() {
+		first := g.GetReplaceableLink()
+		if first == nil || first.isNeededInsteadOf(best) {
+			continue
+		}
+		successor := first.findUnreliableSuccessor()
+		firstScore, bestScore := getScore(first.Address, first.Zone, -1), getScore(best.Address, best.Zone, g.source.GetReservedCount())
+		if successor == nil && placement.IsWorthReplacing(firstScore, bestScore, reservedCount) {
+			successor = best
+		}
+		if successor != nil && g.ReplaceFirstStandby(first, successor) {
+			return
+		}
+	}
+}
+
+// EstimateUnreplicatedShare returns what this node would inherit from one peer's rooms that have no standby yet.
+// No message reports those. But gateways spread new rooms evenly, so a peer has about as many as this node,
+// and divides them among as many first standbys. unreplicatedCount is this node's own number of such participants.
+func (s *Peers) EstimateUnreplicatedShare(unreplicatedCount int) int {
+	if unreplicatedCount == 0 {
+		return 0
+	}
+	peerCount, otherZoneCount := 0, 0
+	for _, candidate := range s.candidates {
+		if peer := s.config.Monitor.GetPeer(candidate.Address); peer.IsUp(detector.StandbyTimeout) && !peer.Load.IsDraining {
+			peerCount++
+			if candidate.Zone != s.config.Self.Zone {
+				otherZoneCount++
+			}
+		}
+	}
+	if peerCount == 0 {
+		return 0
+	}
+	return unreplicatedCount / cmp.Or(otherZoneCount, peerCount)
+}
+
+// HasPossibleTarget reports whether some peer could take a room, now or after a silence.
+func (s *Peers) HasPossibleTarget() bool {
+	return slices.ContainsFunc(s.candidates, func(candidate *registry.Node) bool {
+		peer := s.config.Monitor.GetPeer(candidate.Address)
+		return !peer.Load.IsDraining && (!peer.HasExited() || s.config.HasStoreFailed())
+	})
+}
+
+// addAssigned changes the participants that the standby at address covers in rank.
+func (s *Peers) addAssigned(rank int, address string, count int) {
+	counts := s.assignedCounts[rank]
+	if counts[address] += count; counts[address] == 0 {
+		delete(counts, address)
+	}
+}
