@@ -17,7 +17,7 @@ func (a *attachment) chargeUnits(identity string, units int) (isAccepted bool) {
 	limiter := a.room.rateLimiters[identity]
 	refusal := limiter.ChargeUnits(a.room.node.loop.Now(), units, identityBurstUnits)
 	if refusal != nil {
-		a.refuse(refusal)
+		a.Refuse(refusal)
 		return false
 	}
 	a.room.rateLimiters[identity] = limiter
@@ -26,7 +26,7 @@ func (a *attachment) chargeUnits(identity string, units int) (isAccepted bool) {
 
 func (a *attachment) handleRequest(request *wire.Request) {
 	switch data := request.Message.Data; {
-	case a.member == nil && a.request.Member.ID == 0 && request.Message.Leave != nil:
+	case a.member == nil && a.Request.Member.ID == 0 && request.Message.Leave != nil:
 		a.cancelJoin()
 	case a.member == nil:
 	// A client repeats its unacknowledged data after each resume. A charge for that would leave it less than its rate.
@@ -37,10 +37,10 @@ func (a *attachment) handleRequest(request *wire.Request) {
 
 // cancelJoin removes the member that this join, or an earlier attempt of it, has added.
 func (a *attachment) cancelJoin() {
-	r, request := a.room, &a.request.Member
+	r, request := a.room, &a.Request.Member
 	a.isCancelled = true
 	r.runAfterLoad(func() {
-		r.commitCancellation(request.Identity, request.RequestID, func(err *protocol.Error) { a.refuse(cmp.Or(err, wire.NewCancelledError())) })
+		r.commitCancellation(request.Identity, request.RequestID, func(err *protocol.Error) { a.Refuse(cmp.Or(err, wire.NewCancelledError())) })
 	})
 }
 
@@ -62,18 +62,18 @@ func (r *room) commitCancellation(identity, requestID string, done func(*protoco
 
 // admitJoin reports whether a new join may be staged. Otherwise it has refused a, or has asked its gateway.
 func (r *room) admitJoin(a *attachment) bool {
-	request := &a.request.Member
+	request := &a.Request.Member
 	if r.writer.IsJoinCancelled(request.Identity, request.RequestID) {
-		r.writer.RunAfterCommit(func() { a.refuse(wire.NewCancelledError()) })
+		r.writer.RunAfterCommit(func() { a.Refuse(wire.NewCancelledError()) })
 		return false
 	}
 	if r.writer.IsTokenRevoked(request) {
 		message := "the identity was removed from the room, and needs a token whose \"iat\" claim is later than that"
-		r.writer.RunAfterCommit(func() { a.refuse(&protocol.Error{Code: protocol.ErrorInvalidToken, Message: message}) })
+		r.writer.RunAfterCommit(func() { a.Refuse(&protocol.Error{Code: protocol.ErrorInvalidToken, Message: message}) })
 		return false
 	}
 	if refusal := r.node.store.GetOpenRecord().CheckToken(request.Token); refusal != nil {
-		a.refuse(refusal)
+		a.Refuse(refusal)
 		return false
 	}
 	id := r.writer.Staged.FindIdentity(request.Identity)
@@ -88,15 +88,15 @@ func (r *room) admitJoin(a *attachment) bool {
 		return false
 	}
 	if id != 0 && id != a.replacedID {
-		replacement := &wire.Replacement{AttachmentID: a.request.AttachmentID, MemberID: id}
+		replacement := wire.Replacement{MemberID: id}
 		if replaced != nil {
 			replacement.MemberAge = r.node.loop.Now().Sub(max(replaced.joinTime, r.takeoverTime))
 		}
-		r.node.send(a.link.address, &wire.Envelope{Replacement: replacement})
+		a.SendReplacement(replacement)
 		return false
 	}
 	if refusal := r.admitMember(request.Identity); refusal != nil {
-		a.refuse(refusal)
+		a.Refuse(refusal)
 		return false
 	}
 	return a.chargeUnits(request.Identity, wire.CostlyUnits)

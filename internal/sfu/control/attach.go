@@ -3,15 +3,16 @@ package control
 import (
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/sfu/gatewaylink"
 	"github.com/curvato/steadycall/protocol"
 )
 
 // handleAttach binds a connection to its member, and commits the join first if it is new.
 func (r *room) handleAttach(a *attachment) {
-	if a.isClosed || a.isCancelled || a.member != nil {
+	if a.IsClosed() || a.isCancelled || a.member != nil {
 		return
 	}
-	request := &a.request.Member
+	request := &a.Request.Member
 	if member := r.members.Get(request.ID); member != nil && member.state.Record.RequestID == request.RequestID {
 		member.handleResume(a)
 		return
@@ -34,7 +35,7 @@ func (r *room) handleAttach(a *attachment) {
 		if r.findLeave(request) == nil {
 			r.writer.StageHeader()
 		}
-		r.writer.RunAfterCommit(func() { a.refuse(r.newLeftError(request)) })
+		r.writer.RunAfterCommit(func() { a.Refuse(r.newLeftError(request)) })
 		return
 	}
 	id := r.writer.Staged.FindRequest(request.Identity, request.RequestID)
@@ -56,8 +57,8 @@ func (r *room) handleAttach(a *attachment) {
 func (r *room) bindAfterCommit(a *attachment, id protocol.MemberID) {
 	r.writer.RunAfterCommit(func() {
 		if member := r.members.Get(id); member == nil {
-			a.refuse(r.newLeftError(&roster.Record{Member: protocol.Member{ID: id}, RequestID: a.request.Member.RequestID}))
-		} else if a.hasStagedJoin && !a.isClosed && a.member == nil {
+			a.Refuse(r.newLeftError(&roster.Record{Member: protocol.Member{ID: id}, RequestID: a.Request.Member.RequestID}))
+		} else if a.hasStagedJoin && !a.IsClosed() && a.member == nil {
 			member.confirmAttachment(a)
 		} else {
 			r.handleAttach(a)
@@ -111,9 +112,9 @@ func (r *room) newLeftError(record *roster.Record) *protocol.Error {
 
 // bindAttachment makes a the member's connection, and brings the client up to date.
 func (m *member) bindAttachment(a *attachment) {
-	r, request := m.room, a.request
+	r, request := m.room, a.Request
 	if request.Attempt < m.state.Attempt {
-		a.refuse(newStaleAttemptError(request.Attempt, m.state.Attempt))
+		a.Refuse(newStaleAttemptError(request.Attempt, m.state.Attempt))
 		return
 	}
 	m.recordPresence()
@@ -123,12 +124,13 @@ func (m *member) bindAttachment(a *attachment) {
 		r.awaitNewSession(m.state.Record.ID)
 	}
 	if m.attachment != nil {
-		m.attachment.refuse(newStaleAttemptError(m.state.Attempt, request.Attempt))
+		m.attachment.Refuse(newStaleAttemptError(m.state.Attempt, request.Attempt))
 	}
 	m.recordSendTime = r.node.loop.Now()
 	m.attachment, a.member, a.rosterVersion = a, m, request.Cursor.RosterVersion
-	if m.state.Attempt != request.Attempt || m.state.GatewayAddress != a.link.address {
-		m.state.Attempt, m.state.GatewayAddress = request.Attempt, a.link.address
+	a.Bind(&m.state.Record)
+	if m.state.Attempt != request.Attempt || m.state.GatewayAddress != a.GetGatewayAddress() {
+		m.state.Attempt, m.state.GatewayAddress = request.Attempt, a.GetGatewayAddress()
 		m.markChanged(true)
 	}
 	m.startData()
@@ -143,7 +145,7 @@ func (m *member) bindAttachment(a *attachment) {
 	if r.speakers.reported != nil {
 		m.send(protocol.ServerMessage{Speakers: r.speakers.reported})
 	}
-	m.replayData()
+	gatewaylink.SendCommittedData(a.Connection)
 }
 
 func (m *member) newJoined() protocol.Joined {
@@ -156,9 +158,9 @@ func (m *member) newJoined() protocol.Joined {
 
 // sendJoined sends joined, with snapshot as its members unless that is nil.
 func (a *attachment) sendJoined(joined protocol.Joined, snapshot *wire.Snapshot) {
-	state, attached := &a.member.state, &wire.Attached{AttachmentID: a.request.AttachmentID, Joined: joined, Snapshot: snapshot}
+	state, attached := &a.member.state, wire.Attached{Joined: joined, Snapshot: snapshot}
 	// That saves a message for each join, and for each member of a room that has been taken over.
 	attached.IsAppliedOptional = !joined.IsProvisional && state.Record.MuteVersions == protocol.SourceVersions{} &&
-		!a.member.mayHaveEarlierToken(a.request.Attempt)
-	a.link.node.send(a.link.address, &wire.Envelope{Attached: attached})
+		!a.member.mayHaveEarlierToken(a.Request.Attempt)
+	a.SendAttached(attached)
 }

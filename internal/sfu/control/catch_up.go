@@ -60,12 +60,7 @@ func (m *member) sendSnapshot() {
 	r, a, joined := m.room, m.attachment, m.newJoined()
 	joined.IsReset = m.hasOtherHistory(a.rosterVersion)
 	joined.RosterVersion, a.rosterVersion = r.rosterVersion, r.rosterVersion
-	snapshot := m.encodeVisibleMembers()
-	if snapshot.ID == a.link.snapshotID {
-		snapshot = &wire.Snapshot{ID: snapshot.ID}
-	}
-	a.link.snapshotID = snapshot.ID
-	a.sendJoined(joined, snapshot)
+	a.sendJoined(joined, m.encodeVisibleMembers())
 }
 
 // sendSnapshotIfBehind sends the whole roster if the log does not lead from the client's version to the room's, or costs more.
@@ -108,7 +103,7 @@ func (m *member) sendMissingChanges() {
 
 // replayChanges takes the attachment's turn.
 func (a *attachment) replayChanges() {
-	if !a.isClosed && !a.member.sendSnapshotIfBehind() {
+	if !a.IsClosed() && !a.member.sendSnapshotIfBehind() {
 		changes, _ := a.room.writer.Committed.GetChanges(a.rosterVersion)
 		a.sendChangesAfterData(changes)
 	}
@@ -117,10 +112,10 @@ func (a *attachment) replayChanges() {
 func (a *attachment) sendChanges(changes []roster.Change) {
 	for chunk := range slices.Chunk(changes, maxChangesPerMessage) {
 		a.rosterVersion = chunk[len(chunk)-1].Version
-		if message := (protocol.ServerMessage{Roster: &protocol.RosterChanges{}}); a.member.mayReceive(&message) {
+		if message := (protocol.ServerMessage{Roster: &protocol.RosterChanges{}}); a.MayReceive(&message) {
 			payload := a.room.encodeChanges(chunk)
 			a.room.node.replays.chargeBytes(len(payload))
-			a.sendDelivery(&wire.Delivery{Payload: payload, Cursor: wire.Cursor{RosterVersion: a.rosterVersion}})
+			a.SendDelivery(&wire.Delivery{Payload: payload, Cursor: wire.Cursor{RosterVersion: a.rosterVersion}})
 		}
 	}
 }

@@ -95,7 +95,7 @@ func (m *member) acceptData(message protocol.Data) {
 	message.FirstPending = 0
 	switch accepted := m.getAcceptedSequence(); {
 	case message.Sequence <= accepted:
-		if a := m.attachment; a != nil && !log.HasEchoAfter(message.From, message.Sequence, a.data.startIndex) {
+		if a := m.attachment; a != nil && !log.HasEchoAfter(message.From, message.Sequence, a.dataStartIndex) {
 			m.send(protocol.ServerMessage{Data: &message})
 		}
 	case message.Sequence != accepted+1:
@@ -143,7 +143,7 @@ func (m *member) closeForBacklog() {
 
 func (m *member) closeForRetry(delay time.Duration, cause string) {
 	if m.attachment != nil {
-		m.attachment.refuse(&protocol.Error{
+		m.attachment.Refuse(&protocol.Error{
 			Code: protocol.ErrorUnavailable, Message: cause, RetryAfterMillis: delay.Milliseconds(),
 		})
 	}
@@ -190,8 +190,8 @@ func (r *room) runDataTick() {
 	if !log.IsEmpty() {
 		// The order of this iteration has no effect on the result.
 		for a := range r.attachments {
-			if a.member != nil && a.data.isStarted {
-				log.HandleReaderPosition(now, a.data.sentIndex)
+			if index, isReading := a.GetDataIndex(); isReading {
+				log.HandleReaderPosition(now, index)
 			}
 		}
 		if log.ExpireByAge(now) {

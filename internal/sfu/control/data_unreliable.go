@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/datalog"
+	"github.com/curvato/steadycall/internal/sfu/gatewaylink"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -24,8 +24,7 @@ type unreliableData struct {
 	relayedBytes int
 }
 
-// relayUnreliable sends message to its connected recipients. It uses only half of each window, so that it never delays
-// reliable messages for long, and it drops what does not fit.
+// relayUnreliable sends message to its connected recipients.
 func (r *room) relayUnreliable(message protocol.Data) {
 	state, now := &r.data.unreliable, r.node.loop.Now()
 	if state.idleTime.Sub(now) > unreliableBurst {
@@ -40,29 +39,9 @@ func (r *room) relayUnreliable(message protocol.Data) {
 	}
 	state.idleTime = max(state.idleTime, now).Add(time.Duration(len(recipients)) * time.Second / maxUnreliableRate)
 	state.relayedBytes += datalog.GetSize(&message)
-	var links []*gatewayLink
-	groups := map[*gatewayLink][]*attachment{}
-	for _, m := range recipients {
-		if m == nil || m.state.Record.ID == message.From || m.attachment == nil || !m.attachment.acceptsUnreliable() {
-			continue
-		}
-		link := m.attachment.link
-		if groups[link] == nil {
-			links = append(links, link)
-		}
-		groups[link] = append(groups[link], m.attachment)
-	}
+	recipients = slices.DeleteFunc(recipients, func(m *member) bool { return m == nil || m.state.Record.ID == message.From })
 	message.Sequence, message.FirstPending = 0, 0
-	payload := protocol.ServerMessage{Data: &message}.Encode()
-	for _, link := range links {
-		if link.data.unconfirmedCost < wire.LinkDataWindow/2 && link.isRampOpen() {
-			link.sendDataDelivery(&wire.Delivery{Payload: payload, IsUnreliable: true}, groups[link])
-		}
-	}
-}
-
-func (a *attachment) acceptsUnreliable() bool {
-	return a.member.state.Record.Rights.HasAny() && a.data.unconfirmedBytes < wire.AttachmentDataWindow/2
+	gatewaylink.SendUnreliable(listConnections(recipients), &message)
 }
 
 // getRelayedBytes returns the size of all messages that this owner has released to its clients.

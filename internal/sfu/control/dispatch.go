@@ -21,7 +21,7 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 	case envelope.WitnessReply != nil:
 		n.handleWitnessReply(address, envelope.WitnessReply)
 	case envelope.Alert != nil:
-		n.sendToGateways(envelope)
+		n.gateways.SendToAll(envelope)
 	case envelope.StoreStatus != nil:
 		n.store.MergeStatus(*envelope.StoreStatus)
 	case envelope.StoreRequest != nil:
@@ -62,14 +62,14 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 		n.handleResumeAttempt(envelope)
 	case envelope.DataReceipt != nil:
 		if link := n.gateways.Get(address); link != nil {
-			link.handleDataReceipt(envelope.DataReceipt)
+			link.HandleDataReceipt(envelope.DataReceipt)
 		}
 	case envelope.Detach != nil:
 		if attachment := n.getAttachment(address, envelope.Detach.AttachmentID); attachment != nil {
 			if attachment.member != nil {
 				attachment.member.setConnectionClosed(true)
 			}
-			attachment.close()
+			attachment.Close()
 		}
 	case envelope.Replication != nil:
 		n.handleReplication(address, envelope.Replication)
@@ -99,7 +99,7 @@ func (n *Node) HandleDisconnect(address string) {
 	n.monitor.HandleDisconnect(address)
 	n.payloads.HandleDisconnect(address)
 	if link := n.gateways.Get(address); link != nil {
-		link.breakLink()
+		link.Break()
 	}
 	if watch := n.ownerWatches.Get(address); watch != nil {
 		watch.checkOwner()

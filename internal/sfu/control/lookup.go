@@ -47,7 +47,7 @@ func (n *Node) renewIfPartitioned() {
 		Incarnation: n.self.Incarnation,
 		SeesPartition: n.cluster.FindGatewayLoss() != 0 &&
 			slices.ContainsFunc(n.monitor.ListPeers(), func(peer *liveness.Peer) bool { return peer.IsDown(detector.StandbyTimeout) }),
-		IsServing: n.rooms.GetCount() > 0 && n.hasGateway() && !n.cluster.HasNoInput() && !n.workers.IsHung(detector.SuspicionTimeout),
+		IsServing: n.rooms.GetCount() > 0 && n.gateways.HasWorkingLink() && !n.cluster.HasNoInput() && !n.workers.IsHung(detector.SuspicionTimeout),
 	})
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/curvato/steadycall/internal/sfu/cleanup"
 	"github.com/curvato/steadycall/internal/sfu/datalog"
 	"github.com/curvato/steadycall/internal/sfu/detector"
+	"github.com/curvato/steadycall/internal/sfu/gatewaylink"
 	"github.com/curvato/steadycall/internal/sfu/lookup"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/sfu/outbox"
@@ -90,7 +91,7 @@ type Node struct {
 	rooms         sorted.Map[string, *room]
 	standbyRooms  sorted.Map[string, *standbyRoom]
 	ownerWatches  sorted.Map[string, *ownerWatch]
-	gateways      sorted.Map[string, *gatewayLink]
+	gateways      *gatewaylink.Links
 	lookups       *lookup.Service
 	renewer       *lookup.Renewer
 	scanner       *cleanup.Scanner
@@ -137,6 +138,7 @@ func New(config Config) *Node {
 		},
 	}
 	n.monitor = liveness.New(n.loop, config.Network, n.handleTick)
+	n.gateways = gatewaylink.New(gatewaylink.Config{Loop: n.loop, Monitor: n.monitor, Network: config.Network})
 	n.openStore()
 	n.clock = storeclock.NewReader(n.loop, n.store.Guard)
 	n.clock.Start()
@@ -149,7 +151,7 @@ func New(config Config) *Node {
 	n.registry = registry.WatchCell(n.store, n.logger, config.Address, n.handleRegistryChange)
 	n.cluster = &detector.Cluster{
 		Loop: n.loop, Monitor: n.monitor, Network: config.Network, Registry: n.registry, Random: config.Random,
-		Zone: config.Zone, ListGateways: n.describeGateways,
+		Zone: config.Zone, ListGateways: n.gateways.Describe,
 	}
 	n.maintenanceTimer = n.loop.RunAfter(maintenanceInterval, n.runMaintenance)
 	n.startLookups()

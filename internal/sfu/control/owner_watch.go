@@ -78,11 +78,11 @@ func (w *ownerWatch) readStore(room string) {
 func (n *Node) handleWitnessReply(witness string, reply *wire.WitnessReply) {
 	link := n.gateways.Get(witness)
 	if link != nil {
-		link.verdicts.HandleReply(reply)
+		link.Verdicts.HandleReply(reply)
 	}
 	if w := n.ownerWatches.Get(reply.Request.Address); w != nil {
 		if link != nil {
-			link.receiveTime = n.monitor.GetRunningTime()
+			link.RecordInput()
 		}
 		w.detector.HandleWitnessReply(witness, reply)
 		w.checkOwner()

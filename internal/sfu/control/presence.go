@@ -1,11 +1,11 @@
 package control
 
 import (
-	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/sfu/detector"
+	"github.com/curvato/steadycall/internal/sfu/gatewaylink"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -74,15 +74,15 @@ func (m *member) mayAwaitLostGateway() bool {
 	link := n.gateways.Get(m.state.GatewayAddress)
 	if link == nil {
 		// The gateway was lost before this node started, or has been forgotten.
-		return n.loop.Now().Sub(n.startTime) < gatewayMemory
+		return n.loop.Now().Sub(n.startTime) < gatewaylink.Memory
 	}
-	return link.isSilent() && n.monitor.GetRunningTime().Sub(link.receiveTime) < gatewayMemory
+	return link.IsSilent() && link.GetSilence() < gatewaylink.Memory
 }
 
 // mayAwaitSaturatedGateway reports whether the member's last gateway may be too slow to serve its resume.
 func (m *member) mayAwaitSaturatedGateway() bool {
 	link := m.room.node.gateways.Get(m.state.GatewayAddress)
-	return link != nil && link.isSaturated && !link.isSilent()
+	return link != nil && link.IsSaturated() && !link.IsSilent()
 }
 
 // setAbsence replicates duration, so that a takeover does not restart the timeout.
@@ -130,15 +130,9 @@ func (n *Node) handleResumeAttempt(envelope *wire.Envelope) {
 	}
 }
 
-func (n *Node) hasGateway() bool {
-	return slices.ContainsFunc(n.gateways.ListValues(), func(link *gatewayLink) bool {
-		return !link.isBroken && n.monitor.GetRunningTime().Sub(link.receiveTime) < detector.MaxSlotPeriod+detector.GatewayDelay
-	})
-}
-
 // moveUnservedRooms gives up the rooms of a node that no gateway reaches, to standbys that one does.
 func (n *Node) moveUnservedRooms() {
-	now, hasGateway := n.monitor.GetRunningTime(), n.hasGateway()
+	now, hasGateway := n.monitor.GetRunningTime(), n.gateways.HasWorkingLink()
 	var gatewayOutage time.Duration
 	if !hasGateway {
 		gatewayOutage, n.gatewayLossTime = min(now.Sub(n.gatewayLossTime), detector.MaxSlotPeriod+detector.GatewayDelay), now

@@ -20,7 +20,7 @@ func (m *member) isReclaimable() bool {
 		return false
 	}
 	// After an outage of its own, a client's media trails its resume.
-	return s.IsPathAlive() || a.arrivalTime > m.departureTime && now.Sub(a.arrivalTime) >= 2*returnTimeout
+	return s.IsPathAlive() || a.ArrivalTime > m.departureTime && now.Sub(a.ArrivalTime) >= 2*returnTimeout
 }
 
 // reclaimClients replaces the sessions of such clients once they are attached, and a write has shown that this node is the owner.

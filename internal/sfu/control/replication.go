@@ -135,7 +135,7 @@ func (r replicatedRoom) NeedsStandbys() bool {
 }
 
 func (r replicatedRoom) HandleDrop(link *replication.Link) {
-	r.broadcast(r.members.ListValues(), protocol.ServerMessage{Revoke: &protocol.Revoke{Epoch: uint32(link.Epoch)}}, wire.Cursor{})
+	r.broadcast(protocol.ServerMessage{Revoke: &protocol.Revoke{Epoch: uint32(link.Epoch)}})
 	// Pass any serial that the previous standby issued, in case it took over and died unnoticed.
 	r.lastSerial = max(r.lastSerial, uint64(link.Epoch)<<serialBits|1<<(serialBits-1))
 }

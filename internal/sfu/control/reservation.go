@@ -38,18 +38,18 @@ func (n *Node) admitRoom(sizeHint int) (expectedCount int, refusal *protocol.Err
 // admitFirstJoin runs the admission that the room's claim omitted. If it fails, the room is released so that
 // the gateway places it again, or a is refused if the room still needs this owner.
 func (r *room) admitFirstJoin(a *attachment) bool {
-	expectedCount, refusal := r.node.admitRoom(a.request.SizeHint)
+	expectedCount, refusal := r.node.admitRoom(a.Request.SizeHint)
 	if refusal == nil {
 		r.reservation.needsAdmission = false
-		r.reserveGrowth(expectedCount, a.request.SizeHint > 0)
+		r.reserveGrowth(expectedCount, a.Request.SizeHint > 0)
 		return true
 	}
 	r.node.loop.RunAfter(minReleaseDelay, func() {
 		if !r.isClosed && r.reservation.needsAdmission && r.isEmpty() {
 			r.releaseIfSettled()
 		}
-		if !a.isClosed && !a.isCancelled {
-			a.refuse(refusal)
+		if !a.IsClosed() && !a.isCancelled {
+			a.Refuse(refusal)
 		}
 	})
 	return false

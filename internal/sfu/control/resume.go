@@ -43,24 +43,24 @@ type waitingResume struct {
 // handleResume takes a resume, a repeated join or a reattachment for the member.
 func (m *member) handleResume(a *attachment) {
 	r := m.room
-	if refusal := m.checkAttempt(a.request); refusal != nil {
-		a.refuse(refusal)
+	if refusal := m.checkAttempt(a.Request); refusal != nil {
+		a.Refuse(refusal)
 		return
 	}
 	if !a.chargeUnits(m.state.Record.Identity, wire.CostlyUnits) {
 		return
 	}
 	m.recordPresence()
-	if m.isConfirmedByClaim(a.request) {
+	if m.isConfirmedByClaim(a.Request) {
 		m.confirmAttachment(a)
 		return
 	}
 	r.resumes.waiting = append(r.resumes.waiting, waitingResume{a, m})
 	r.node.resumeQueue.enqueue(r)
 	switch {
-	case a.request.Member.ID == 0:
+	case a.Request.Member.ID == 0:
 		// A client without a resume token has no media session either.
-	case m.needsSignallingNow(a.request):
+	case m.needsSignallingNow(a.Request):
 		m.bindProvisionally(a)
 	default:
 		r.node.loop.RunAfter(provisionalDelay, func() { m.bindProvisionally(a) })
@@ -109,14 +109,14 @@ func (m *member) needsSignallingNow(request *wire.Attach) bool {
 // bindProvisionally answers a that still awaits its commit. A client that has seen a later owner gets no provisional
 // Joined, since a new session would take it out of the call, and only a commit can justify a reset of its roster.
 func (m *member) bindProvisionally(a *attachment) {
-	r, request := m.room, a.request
+	r, request := m.room, a.Request
 	hasLaterSession := request.SessionID > r.lastSerial && !request.IsMediaSilent && !request.IsSessionLost
 	switch {
-	case a.isClosed || a.member != nil || r.members.Get(m.state.Record.ID) != m:
+	case a.IsClosed() || a.member != nil || r.members.Get(m.state.Record.ID) != m:
 	case !hasLaterSession && !m.hasOtherHistory(request.Cursor.RosterVersion):
 		m.bindAttachment(a)
 	case r.node.storePath.isFailing():
-		a.refuse(newSupersededError())
+		a.Refuse(newSupersededError())
 	default:
 		r.node.loop.RunAfter(provisionalDelay, func() { m.bindProvisionally(a) })
 	}
@@ -142,7 +142,7 @@ func (r *room) commitResumes(done func()) {
 	r.resumes.waiting = slices.Delete(r.resumes.waiting, 0, count)
 	for _, resume := range batch {
 		if id := resume.member.state.Record.ID; r.members.Get(id) == resume.member {
-			r.writer.StageAttempts(roster.Attempts{MemberID: id, Latest: resume.attachment.request.Attempt})
+			r.writer.StageAttempts(roster.Attempts{MemberID: id, Latest: resume.attachment.Request.Attempt})
 		}
 	}
 	r.writer.StageHeader()
@@ -158,10 +158,10 @@ func (r *room) commitResumes(done func()) {
 func (r *room) answerResume(resume waitingResume) {
 	a, m, id := resume.attachment, resume.member, resume.member.state.Record.ID
 	switch {
-	case a.isClosed || a.isCancelled:
+	case a.IsClosed() || a.isCancelled:
 	case r.members.Get(id) != m || r.writer.Staged.GetMember(id) == nil:
-		r.writer.RunAfterCommit(func() { a.refuse(r.newLeftError(&m.state.Record)) })
-	case r.writer.GetAttempts(id).Latest < a.request.Attempt:
+		r.writer.RunAfterCommit(func() { a.Refuse(r.newLeftError(&m.state.Record)) })
+	case r.writer.GetAttempts(id).Latest < a.Request.Attempt:
 		// The transaction had no operation to spare.
 		r.resumes.waiting = append(r.resumes.waiting, resume)
 	default:
@@ -170,7 +170,7 @@ func (r *room) answerResume(resume waitingResume) {
 }
 
 func (r *room) dropClosedResumes() {
-	r.resumes.waiting = slices.DeleteFunc(r.resumes.waiting, func(resume waitingResume) bool { return resume.attachment.isClosed })
+	r.resumes.waiting = slices.DeleteFunc(r.resumes.waiting, func(resume waitingResume) bool { return resume.attachment.IsClosed() })
 }
 
 func (r *room) hasUncommittedResumes() bool {
@@ -187,10 +187,10 @@ func (m *member) loadAttempts() {
 		m.state.Attempt = max(stored.Latest, replicated.Attempt)
 	}
 	if a := m.attachment; a != nil {
-		if refusal := m.checkAttempt(a.request); refusal != nil {
-			a.refuse(refusal)
+		if refusal := m.checkAttempt(a.Request); refusal != nil {
+			a.Refuse(refusal)
 		} else {
-			m.state.Attempt = a.request.Attempt
+			m.state.Attempt = a.Request.Attempt
 		}
 	}
 	if m.state.Attempt != replicated.Attempt || m.state.MinTokenAttempt != replicated.MinTokenAttempt {
@@ -206,11 +206,11 @@ func (r *room) continueResumes() {
 	r.resumes.waiting = nil
 	for index, resume := range waiting {
 		a, m := resume.attachment, resume.member
-		switch refusal := m.checkAttempt(a.request); {
-		case a.isClosed:
+		switch refusal := m.checkAttempt(a.Request); {
+		case a.IsClosed():
 		case refusal != nil:
-			a.refuse(refusal)
-		case index < maxResumesPerClaim && r.members.Get(m.state.Record.ID) == m && m.isConfirmedByClaim(a.request):
+			a.Refuse(refusal)
+		case index < maxResumesPerClaim && r.members.Get(m.state.Record.ID) == m && m.isConfirmedByClaim(a.Request):
 			m.confirmAttachment(a)
 		default:
 			r.resumes.waiting = append(r.resumes.waiting, resume)

@@ -267,9 +267,9 @@ func (r *room) close(owner roster.Grant, closeDelay time.Duration) {
 	}
 	// The order of this iteration has no effect on any output.
 	for attachment := range r.attachments {
-		attachment.close()
+		attachment.Close()
 	}
-	n.sendToGateways(&wire.Envelope{Location: &wire.Location{Room: r.key.Name, Owner: owner, DeniedEpoch: r.key.Epoch}})
+	n.gateways.SendToAll(&wire.Envelope{Location: &wire.Location{Room: r.key.Name, Owner: owner, DeniedEpoch: r.key.Epoch}})
 	if closeDelay == 0 {
 		r.sendCommand(mediaplane.CloseRoom{Room: r.key})
 	} else {
@@ -282,7 +282,7 @@ func (r *room) newLocationEnvelope() *wire.Envelope {
 	return &wire.Envelope{Location: &wire.Location{Room: r.key.Name, Owner: r.node.newGrant(r.key.Epoch)}}
 }
 
-func (r *room) announceOwnership() { r.node.sendToGateways(r.newLocationEnvelope()) }
+func (r *room) announceOwnership() { r.node.gateways.SendToAll(r.newLocationEnvelope()) }
 
 func (r *room) sendLocation(address string) { r.node.send(address, r.newLocationEnvelope()) }
 

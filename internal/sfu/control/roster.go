@@ -1,8 +1,11 @@
 package control
 
 import (
+	"slices"
+
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/sfu/gatewaylink"
 	"github.com/curvato/steadycall/internal/sfu/outbox"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -71,7 +74,8 @@ func (r *room) handleCommit(changes []roster.Change) {
 		members = members[r.members.CountKeysUpTo(protocol.MemberID(r.endVersion)):]
 	}
 	message := protocol.ServerMessage{Roster: &protocol.RosterChanges{Changes: roster.ToProtocol(changes)}}
-	r.broadcast(members, message, wire.Cursor{RosterVersion: r.rosterVersion})
+	members = slices.DeleteFunc(members, func(m *member) bool { return m.attachment != nil && m.attachment.awaitsReplay })
+	gatewaylink.Broadcast(listConnections(members), message, wire.Cursor{RosterVersion: r.rosterVersion})
 	for index := range changes {
 		if change := &changes[index]; change.Kind == protocol.ChangeLeave {
 			m := r.members.Get(change.Record.ID)

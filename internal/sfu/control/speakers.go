@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -87,5 +86,5 @@ func (r *room) reportSpeakers() {
 		return
 	}
 	list.reported = speakers
-	r.broadcast(r.members.ListValues(), protocol.ServerMessage{Speakers: speakers}, wire.Cursor{})
+	r.broadcast(protocol.ServerMessage{Speakers: speakers})
 }

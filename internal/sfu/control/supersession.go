@@ -106,13 +106,13 @@ func (r *room) redirectMembers() {
 		if a == nil {
 			continue
 		}
-		if a.arrivalTime.Sub(series.latestTime) > redirectionPeriod {
+		if a.ArrivalTime.Sub(series.latestTime) > redirectionPeriod {
 			series = redirection{now, now}
 		}
 		overtime := series.latestTime.Sub(series.firstTime) - redirectionPeriod
-		if now.Sub(a.arrivalTime) >= min(max(overtime, minRedirectionDelay), maxRedirectionDelay) {
+		if now.Sub(a.ArrivalTime) >= min(max(overtime, minRedirectionDelay), maxRedirectionDelay) {
 			m.redirection = redirection{series.firstTime, now}
-			a.refuse(newSupersededError())
+			a.Refuse(newSupersededError())
 		}
 	}
 }
@@ -150,6 +150,6 @@ func (r *room) announceClaim(previousOwner roster.Grant) {
 	if r.previousOwner != "" || r.isRecovered {
 		envelope := r.newLocationEnvelope()
 		envelope.Location.PreviousOwner = previousOwner
-		r.node.sendToGateways(envelope)
+		r.node.gateways.SendToAll(envelope)
 	}
 }
