@@ -15,7 +15,8 @@ const roomRetention = 10 * time.Minute
 
 // checkRoom checks everything but the media of one room. Promises 1 and 5 apply to each of its lifetimes.
 func checkRoom(run *Run, roommates []*Subject, final *FinalRoster, calls []*APICall, verdict *Verdict) {
-	room, reads := roommates[0].Room, listAPIReads(calls)
+	room := roommates[0].Room
+	reads := run.omitLostReads(room.Index, listAPIReads(calls))
 	checkRequests(room, calls, verdict)
 	checkMessages(roommates, verdict.messageLossAt, verdict)
 	if lossAt, isDestroyed := run.DestroyedRooms[room.Index]; isDestroyed && run.ExcusesDestroyedRooms {

@@ -30,12 +30,12 @@ func (r *Run) FindStoreLossTime() time.Duration {
 // findTextLossTime returns when a text outside the store may first have lost all its holders, or scenario.Forever.
 // That needs data messages beyond the byte budget, and the end of two nodes.
 func (r *Run) findTextLossTime() time.Duration {
-	const defaultBytesPerSecond, minHolderCount = 2_000_000, 2
+	const defaultBytesPerSecond, overheadBytes, minHolderCount = 2_000_000, 100, 2
 	// One node's share can be far below the cluster's budget while the demand moves.
 	spareBytes := float64(cmp.Or(r.Plan.Scenario.Cluster.DataBytesPerSecond, defaultBytesPerSecond)) / 4
 	for _, room := range r.Plan.Rooms {
 		if interval := room.Signalling.MessageInterval.Low; interval > 0 {
-			spareBytes -= float64(room.Size*room.Signalling.MessageBytes) / interval.Seconds()
+			spareBytes -= float64(room.Size*(room.Signalling.MessageBytes+overheadBytes)) / interval.Seconds()
 		}
 	}
 	endedCount := 0
@@ -48,6 +48,22 @@ func (r *Run) findTextLossTime() time.Duration {
 		}
 	}
 	return scenario.Forever
+}
+
+// StoreLoss is a loss of the store at At, after which the highest version of a room in any node was HeldVersion.
+type StoreLoss struct {
+	At          time.Duration
+	HeldVersion uint64
+}
+
+// omitLostReads omits the reads of a commit whose reply had not reached its owner when the store was lost.
+// No node had a copy of it. A client that saw such a version still has it in its history.
+func (r *Run) omitLostReads(roomIndex int, reads []FinalRoster) []FinalRoster {
+	return slices.DeleteFunc(reads, func(read FinalRoster) bool {
+		return r.ExcusesDestroyedRooms && slices.ContainsFunc(r.StoreLosses[roomIndex], func(loss StoreLoss) bool {
+			return read.RequestAt <= loss.At && read.Version > loss.HeldVersion
+		})
+	})
 }
 
 // checkDestroyedRoom checks a room whose latest roster lost its last copy at lossAt. The promises hold until then.

@@ -35,6 +35,7 @@ type ConnectionRecorder struct {
 	recorder *Recorder
 	// requestAt is when the connection's join or resume was sent.
 	requestAt time.Duration
+	isClosed  bool
 }
 
 // NewConnection returns the recorder of a connection that the client has just dialled.
@@ -47,6 +48,9 @@ func (c *ConnectionRecorder) HandleClientMessage(message *protocol.ClientMessage
 		c.requestAt = c.recorder.getElapsed()
 	}
 }
+
+// HandleClientClose records that the client has closed the connection. An echo that still arrives acknowledges nothing.
+func (c *ConnectionRecorder) HandleClientClose() { c.isClosed = true }
 
 // HandleServerMessage records a message before the client handles it.
 func (c *ConnectionRecorder) HandleServerMessage(message *protocol.ServerMessage) {
@@ -61,7 +65,8 @@ func (c *ConnectionRecorder) HandleServerMessage(message *protocol.ServerMessage
 	if takeover := message.Takeover; takeover != nil && takeover.FailureAgeMillis == 0 {
 		r.record.PlannedEpochs = append(r.record.PlannedEpochs, profile.Epoch(takeover.Epoch))
 	}
-	if data := message.Data; data != nil && data.From == r.record.History.MemberID && !data.IsUnreliable {
+	data := message.Data
+	if data != nil && data.From == r.record.History.MemberID && !bool(data.IsUnreliable) && !c.isClosed {
 		r.handleEcho(data)
 	}
 }

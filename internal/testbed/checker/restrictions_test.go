@@ -118,6 +118,9 @@ func (r *Run) loseRoom(closedCount int) {
 func TestConfirmationsAndSnapshots(t *testing.T) {
 	resumeAt := func(r *Run, at time.Duration) { r.Records[1].History.LastConfirmation = Span{at, 40 * second} }
 	destroyed := map[int]time.Duration{0: 10 * second}
+	loseCommit := func(r *Run, heldVersion uint64) {
+		r.ExcusesDestroyedRooms, r.StoreLosses = true, map[int][]StoreLoss{0: {{10 * second, heldVersion}}}
+	}
 	repeatVersion := func(r *Run, generation string) {
 		r.loseRoom(3)
 		change := protocol.RosterChange{Version: 3, Kind: protocol.ChangeLeave, Member: buildMember(1)}
@@ -135,9 +138,15 @@ func TestConfirmationsAndSnapshots(t *testing.T) {
 			r.skipVersions()
 			r.Records[0].History.Replacements[0].Members = r.FinalRosters[0].Members[:2]
 		}, "it lacks [{3 m2"},
-		"lost roster with a surviving copy":     {func(r *Run) { r.loseRoom(3) }, "the final read at version 0"},
-		"lost roster without a copy":            {func(r *Run) { r.loseRoom(3); r.DestroyedRooms = destroyed }, ""},
-		"client is not told of the loss":        {func(r *Run) { r.loseRoom(2); r.DestroyedRooms = destroyed }, "m2 lists"},
+		"lost roster with a surviving copy":  {func(r *Run) { r.loseRoom(3) }, "the final read at version 0"},
+		"lost roster without a copy":         {func(r *Run) { r.loseRoom(3); r.DestroyedRooms = destroyed }, ""},
+		"client is not told of the loss":     {func(r *Run) { r.loseRoom(2); r.DestroyedRooms = destroyed }, "m2 lists"},
+		"read of a commit that no node held": {func(r *Run) { loseCommit(r, 3); r.addRead(9*second, 4) }, ""},
+		"lost commit that a node held":       {func(r *Run) { loseCommit(r, 4); r.addRead(9*second, 4) }, "not linearizable"},
+		"lost commit that a client saw": {func(r *Run) {
+			loseCommit(r, 2)
+			r.FinalRosters[0].Members, r.FinalRosters[0].Version = r.FinalRosters[0].Members[:2], 2
+		}, "not linearizable"},
 		"version repeats in a later generation": {func(r *Run) { repeatVersion(r, "later") }, ""},
 		"version repeats in its generation":     {func(r *Run) { repeatVersion(r, "") }, "version 3 is"},
 		"disagreement before the loss": {func(r *Run) {

@@ -21,8 +21,10 @@ type Run struct {
 	// APICalls holds the calls of each room in the order of their starts.
 	APICalls []APICall
 	// DestroyedRooms holds, by room index, when a fault destroyed the last copy of the room's latest roster.
-	// Only the simulator knows that. It affects the verdict only if ExcusesDestroyedRooms is set.
-	DestroyedRooms        map[int]time.Duration
+	DestroyedRooms map[int]time.Duration
+	// StoreLosses holds, by room index, the losses that lowered its version while every node was running.
+	StoreLosses map[int][]StoreLoss
+	// ExcusesDestroyedRooms makes the verdict allow for those two, which only the simulator knows.
 	ExcusesDestroyedRooms bool
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/testbed/checker"
 	"github.com/curvato/steadycall/internal/testbed/harness"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 )
@@ -17,7 +18,12 @@ type copyTracker struct {
 	*simulation
 	// destroyedRooms holds the time of the first such fault, by room index.
 	destroyedRooms map[int]time.Duration
+	storeLosses    map[int][]checker.StoreLoss
 	hasEndedNode   bool
+}
+
+func newCopyTracker(s *simulation) *copyTracker {
+	return &copyTracker{simulation: s, destroyedRooms: map[int]time.Duration{}, storeLosses: map[int][]checker.StoreLoss{}}
 }
 
 // ApplyFault implements harness.Cluster.
@@ -30,11 +36,15 @@ func (t *copyTracker) ApplyFault(name string, fault scenario.Fault) error {
 	}
 	previousVersions := t.listLatestVersions()
 	err := t.simulation.ApplyFault(name, fault)
-	// While every node runs, the one that committed a version must have a copy of it.
+	// While every node runs, each version that a client has seen must have a copy.
 	t.hasEndedNode = t.hasEndedNode || t.processesByName[name].role == harness.RoleSFU
 	for index, version := range t.listLatestVersions() {
-		if _, isDestroyed := t.destroyedRooms[index]; !isDestroyed && t.hasEndedNode && version < previousVersions[index] {
+		switch _, isDestroyed := t.destroyedRooms[index]; {
+		case isDestroyed || version >= previousVersions[index]:
+		case t.hasEndedNode:
 			t.destroyedRooms[index] = t.getElapsed()
+		default:
+			t.storeLosses[index] = append(t.storeLosses[index], checker.StoreLoss{At: t.getElapsed(), HeldVersion: version})
 		}
 	}
 	return err

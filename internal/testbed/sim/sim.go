@@ -116,7 +116,7 @@ func newSimulation(plan *scenario.Plan, options Options) (*simulation, error) {
 func (s *simulation) runPlan(ctx context.Context) (*checker.Run, error) {
 	// Faults take effect between windows, so that all three phases see them at one instant.
 	faultLoop := eventloop.New(s.scheduler.Now())
-	copies, requests := &copyTracker{simulation: s, destroyedRooms: map[int]time.Duration{}}, s.startRequests()
+	copies, requests := newCopyTracker(s), s.startRequests()
 	injector := harness.StartFaults(harness.FaultConfig{Loop: faultLoop, Start: startTime, Plan: s.plan, Cluster: copies, ReadClock: faultLoop.Now})
 	s.startOperator(injector)
 	defaultThreadCount := min(runtime.GOMAXPROCS(0), 1+len(s.plan.Participants)/participantsPerThread)
@@ -135,7 +135,7 @@ func (s *simulation) runPlan(ctx context.Context) (*checker.Run, error) {
 	s.logTraffic(s.gateways)
 	run := &checker.Run{Plan: s.plan, Records: make([]*checker.Record, len(s.clients))}
 	run.Faults, _ = injector.GetFaults()
-	run.APICalls, run.DestroyedRooms = slices.Clone(requests.GetCalls()), copies.destroyedRooms
+	run.APICalls, run.DestroyedRooms, run.StoreLosses = slices.Clone(requests.GetCalls()), copies.destroyedRooms, copies.storeLosses
 	pool.runTasks(len(s.partitions), func(index int) {
 		for _, client := range s.partitions[index].clients {
 			client.runUntil(s.scheduler.Now())

@@ -50,3 +50,8 @@ func (c *recordingConnection) HandleMessage(message *protocol.ServerMessage) {
 	c.recorder.HandleServerMessage(message)
 	c.ConnectionHandler.HandleMessage(message)
 }
+
+func (c *recordingConnection) Close() {
+	c.recorder.HandleClientClose()
+	c.Connection.Close()
+}
