@@ -3,18 +3,40 @@ package search
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/curvato/steadycall/internal/testbed/checker"
 	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
+	"github.com/curvato/steadycall/internal/testbed/scenario"
+	"github.com/curvato/steadycall/internal/testbed/sim"
 )
 
 func TestOpenFindingsKeepTheFailoverDeadline(t *testing.T) {
 	checkOpenFindings(t, "testdata/open")
 }
 
+// The search allows a gap after any loss of the store, and a repetition after a gap. Here a node still has the log.
 func TestOpenFindingsRepeatNoMessage(t *testing.T) {
-	checkOpenFindings(t, "testdata/open-data")
+	expectedfailure.Mark(t, "A takeover during a loss of the store drops the previous owner's data log.")
+	loaded, err := scenario.Load("testdata/open-data/message-repeats-after-rollback-and-takeover.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	plan, err := loaded.BuildPlan()
+	if err != nil {
+		t.Fatal(err)
+	}
+	run, err := sim.Run(t.Context(), plan, sim.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, record := range run.Records {
+		if slices.ContainsFunc(record.Deliveries, func(delivery checker.Delivery) bool { return delivery.IsGap }) {
+			t.Errorf("participant %d: expected no gap, actual one", record.Index)
+		}
+	}
 }
 
 func TestOpenFindingsConverge(t *testing.T) {
