@@ -53,7 +53,7 @@ func (m *member) isAbsenceProvable() bool {
 		return false
 	case m.state.Session.Replica == nil:
 		// A client that has answered the offer keeps checking this node.
-		return m.state.Session.RemoteFingerprint != "" && m.attachment != nil
+		return m.state.Session.RemoteFingerprint != "" && m.GetConnection() != nil
 	default:
 		return m.state.Session.Replica.Media.IsOffline
 	}
@@ -62,7 +62,7 @@ func (m *member) isAbsenceProvable() bool {
 // isAttachedWithoutMedia reports whether a gateway routes the member to this node, which has its keys and gets none of its media.
 func (m *member) isAttachedWithoutMedia() bool {
 	s := m.getSession()
-	return m.attachment != nil && s != nil && m.state.Session.Replica != nil && (!s.HasInput() || s.IsOffline())
+	return m.GetConnection() != nil && s != nil && m.state.Session.Replica != nil && (!s.HasInput() || s.IsOffline())
 }
 
 func (m *member) probeAbsence() {
@@ -71,14 +71,14 @@ func (m *member) probeAbsence() {
 	if !m.isAbsenceProvable() {
 		proof.startTime = 0
 		if m.isAttachedWithoutMedia() && now.Sub(m.getSession().GetStartTime()) >= unresponsiveMargin/2 {
-			m.room.sendCommand(mediaplane.ProbeAbsence{Key: session.NewKey(m.room.key, &m.state)})
+			m.room.sendCommand(mediaplane.ProbeAbsence{Key: session.NewKey(m.room.key, m.state)})
 		}
 		return
 	}
 	if proof.sessionID != m.state.Session.ID {
 		proof.sessionID, proof.startTime, proof.checkTime = m.state.Session.ID, 0, 0
 	}
-	m.room.sendCommand(mediaplane.ProbeAbsence{Key: session.NewKey(m.room.key, &m.state), IsForProof: true, SendsCheck: now.Sub(proof.checkTime) >= absenceCheckInterval})
+	m.room.sendCommand(mediaplane.ProbeAbsence{Key: session.NewKey(m.room.key, m.state), IsForProof: true, SendsCheck: now.Sub(proof.checkTime) >= absenceCheckInterval})
 }
 
 func (m *member) handleAbsenceProbe(result mediaplane.AbsenceProbed) {

@@ -22,10 +22,10 @@ func (n *Node) moveExcessRoom() {
 		return
 	}
 	load, rooms := n.getLoad(), n.rooms.ListValues()
-	if !placement.HasExcessLoad(load, peerLoads) || slices.ContainsFunc(rooms, func(r *room) bool { return r.move != nil }) {
+	if !placement.HasExcessLoad(load, peerLoads) || slices.ContainsFunc(rooms, func(r *ownedRoom) bool { return r.move != nil }) {
 		return
 	}
-	var largest *room
+	var largest *ownedRoom
 	for _, r := range rooms {
 		target := r.standbys.GetMoveTarget()
 		if r.isHinted || r.takeoverTime != 0 || target == nil || !placement.IsWorthMoving(load, target.Peer.Load, r.participantCount) {

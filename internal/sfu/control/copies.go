@@ -13,8 +13,8 @@ func (n *Node) resolveRecreation(message *wire.Replication) (isSuperseded bool) 
 	}
 	var known roster.Header
 	r, standby := n.rooms.Get(message.Room), n.standbyRooms.Get(message.Room)
-	if r != nil && r.writer != nil {
-		known = r.writer.GetHeader()
+	if r != nil && r.roster.GetWriter() != nil {
+		known = r.roster.GetWriter().GetHeader()
 	} else if copied := n.archive.GetCopy(message.Room); copied != nil && (r != nil || standby != nil) {
 		known = copied.Header
 	}
@@ -41,15 +41,15 @@ func (n *Node) archiveDelta(message *wire.Replication) {
 	}
 }
 
-func (r *room) archiveRoster() {
-	if r.writer != nil {
-		r.node.store.RaiseFloor(r.writer.GetHeader().GetFloor())
-		r.node.archive.PutCopy(r.writer.GetCopy())
+func (r *ownedRoom) archiveRoster() {
+	if r.roster.GetWriter() != nil {
+		r.node.store.RaiseFloor(r.roster.GetWriter().GetHeader().GetFloor())
+		r.node.archive.PutCopy(r.roster.GetWriter().GetCopy())
 	}
 }
 
 // reportLoss takes the finding that the store has an earlier state of the room than this node.
-func (r *room) reportLoss() {
+func (r *ownedRoom) reportLoss() {
 	r.archiveRoster()
 	r.node.store.ReportLoss()
 }

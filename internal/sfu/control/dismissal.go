@@ -94,7 +94,7 @@ func (n *Node) handleDismissal(dismissal *wire.Dismissal) {
 // handleOwnDrop ends a takeover whose grant the header of owner lacks. An owner with a lower epoch must give
 // the clients new sessions, and its connections may recover later than the store's.
 // So their media continues until its dismissal, for a short while.
-func (r *room) handleOwnDrop(owner roster.Grant) {
+func (r *ownedRoom) handleOwnDrop(owner roster.Grant) {
 	n := r.node
 	dismissal := &wire.Dismissal{Room: r.key.Name, Grant: n.newGrant(r.key.Epoch), Owner: owner}
 	if owner.Address == "" || owner.Epoch > r.key.Epoch {
@@ -106,11 +106,11 @@ func (r *room) handleOwnDrop(owner roster.Grant) {
 }
 
 // listFollowedSessions returns the sessions whose clients may have followed this node's takeover.
-func (r *room) listFollowedSessions() (keys []mediaplane.SessionKey) {
+func (r *ownedRoom) listFollowedSessions() (keys []mediaplane.SessionKey) {
 	isRecent := r.node.loop.Now().Sub(r.takeoverTime) < nominationTimeout
 	for _, m := range r.members.ListValues() {
 		if m.getSession() != nil && (m.getSession().IsNominated() || isRecent) {
-			keys = append(keys, session.NewKey(r.key, &m.state))
+			keys = append(keys, session.NewKey(r.key, m.state))
 		}
 	}
 	return keys
@@ -118,11 +118,10 @@ func (r *room) listFollowedSessions() (keys []mediaplane.SessionKey) {
 
 func (n *Node) handleDismissalAck(ack *wire.DismissalAck) {
 	r := n.rooms.Get(ack.Room)
-	if r == nil || r.writer == nil {
+	if r == nil || r.roster.GetWriter() == nil {
 		return
 	}
-	r.enforcement.ledger.HandleGrantEnd(ack.Grant)
-	r.scheduleEnforcement()
+	r.roster.HandleGrantEnd(ack.Grant)
 	// A client never returns to a lower epoch within a session.
 	for _, key := range ack.FollowedSessions {
 		if m := r.getSessionMember(key); m != nil {
@@ -145,7 +144,7 @@ func (n *Node) handleLocation(address string, location *wire.Location) {
 }
 
 // handleLaterOwner yields to owner, whose epoch is higher, unless that can never claim the room.
-func (r *room) handleLaterOwner(owner roster.Grant) {
+func (r *ownedRoom) handleLaterOwner(owner roster.Grant) {
 	if r.hasDroppedGrant(owner) {
 		r.node.sendDismissal(&wire.Dismissal{Room: r.key.Name, Grant: owner, Owner: r.node.newGrant(r.key.Epoch)})
 	} else {
@@ -154,10 +153,10 @@ func (r *room) handleLaterOwner(owner roster.Grant) {
 }
 
 // hasDroppedGrant reports whether grant is that of a former standby, which the committed header no longer names.
-func (r *room) hasDroppedGrant(grant roster.Grant) bool {
-	if r.writer == nil {
+func (r *ownedRoom) hasDroppedGrant(grant roster.Grant) bool {
+	if r.roster.GetWriter() == nil {
 		return false
 	}
-	header := r.writer.GetHeader()
+	header := r.roster.GetWriter().GetHeader()
 	return grant.Epoch > r.key.Epoch && grant.Epoch <= header.LastEpoch && !header.HasHolder(grant)
 }

@@ -46,18 +46,13 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 	case envelope.Attach != nil:
 		n.handleAttach(address, envelope.Attach)
 	case envelope.Request != nil:
-		if attachment := n.getAttachment(address, envelope.Request.AttachmentID); attachment != nil {
-			attachment.handleRequest(envelope.Request)
-		}
+		n.rosters.HandleRequest(address, envelope.Request)
 	case envelope.Applied != nil:
 		if room := n.rooms.Get(envelope.Applied.Room); room != nil {
-			room.handleApplied(envelope.Applied)
+			room.roster.HandleApplied(envelope.Applied)
 		}
 	case envelope.Replacement != nil:
-		if attachment := n.getAttachment(address, envelope.Replacement.AttachmentID); attachment != nil {
-			attachment.replacedID = envelope.Replacement.MemberID
-			attachment.room.handleAttach(attachment)
-		}
+		n.rosters.HandleReplacement(address, envelope.Replacement)
 	case envelope.ResumeAttempt != nil:
 		n.handleResumeAttempt(envelope)
 	case envelope.DataReceipt != nil:
@@ -65,12 +60,7 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 			link.HandleDataReceipt(envelope.DataReceipt)
 		}
 	case envelope.Detach != nil:
-		if attachment := n.getAttachment(address, envelope.Detach.AttachmentID); attachment != nil {
-			if attachment.member != nil {
-				attachment.member.setConnectionClosed(true)
-			}
-			attachment.Close()
-		}
+		n.rosters.HandleDetach(address, envelope.Detach.AttachmentID)
 	case envelope.Replication != nil:
 		n.handleReplication(address, envelope.Replication)
 	case envelope.ReplicationAck != nil:

@@ -47,7 +47,7 @@ func (n *Node) shedRoom() {
 	}
 }
 
-func (r *room) advanceMove() {
+func (r *ownedRoom) advanceMove() {
 	if r.move == nil {
 		return
 	}
@@ -69,7 +69,7 @@ func (r *room) advanceMove() {
 		return
 	}
 	for _, m := range r.members.ListValues() {
-		if link != r.move.target && age < protectionTimeout && m.getSession() != nil && (!link.HasChecked(&m.state) || len(m.state.Session.PreviousICE) > 0) {
+		if link != r.move.target && age < protectionTimeout && m.getSession() != nil && (!link.HasChecked(m.state) || len(m.state.Session.PreviousICE) > 0) {
 			return
 		}
 	}
@@ -81,13 +81,13 @@ func (r *room) advanceMove() {
 	link.SendChanges()
 }
 
-func (r *room) abortMove() {
+func (r *ownedRoom) abortMove() {
 	r.move = nil
-	r.runDeferred()
+	r.roster.RunDeferred()
 }
 
 // canAwaitHistory reports whether a move may wait for the data messages to be copied to its target. A drain waits longer, and restarts the move's clock.
-func (r *room) canAwaitHistory() bool {
+func (r *ownedRoom) canAwaitHistory() bool {
 	now := r.node.loop.Now()
 	if drain := r.node.drain; drain != nil && now.Sub(drain.startTime) < drainTimeout/2 {
 		r.move.startTime = now
@@ -140,11 +140,11 @@ func (d *drain) moveRooms() {
 	hasTarget, hasUndeliveredEvents := n.peers.HasPossibleTarget(), false
 	isFlushing := now.Sub(d.startTime) < eventFlushTimeout
 	for _, r := range n.rooms.ListValues() {
-		r.outbox.WriteProgress()
-		hasUndeliveredEvents = hasUndeliveredEvents || !r.outbox.IsEmpty()
-		if r.isEmpty() && r.outbox.IsEmpty() {
+		r.roster.GetOutbox().WriteProgress()
+		hasUndeliveredEvents = hasUndeliveredEvents || !r.roster.GetOutbox().IsEmpty()
+		if r.roster.IsEmpty() && r.roster.GetOutbox().IsEmpty() {
 			r.releaseIfSettled()
-		} else if target := r.standbys.GetMoveTarget(); d.plan.IsComplete() && r.move == nil && target != nil && !r.isMovePostponed(target) && (!isFlushing || !r.outbox.IsAdvancing()) {
+		} else if target := r.standbys.GetMoveTarget(); d.plan.IsComplete() && r.move == nil && target != nil && !r.isMovePostponed(target) && (!isFlushing || !r.roster.GetOutbox().IsAdvancing()) {
 			r.move = &move{startTime: now}
 			r.advanceMove()
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/sfu/detector"
 	"github.com/curvato/steadycall/internal/sfu/replication"
+	"github.com/curvato/steadycall/internal/sfu/room"
 )
 
 const (
@@ -18,7 +19,7 @@ const (
 
 // isMovePostponed reports whether a draining node keeps the room, because it carries the room's media and target might not.
 // A node that must exit does so for maxPostponement, and one that keeps running without a limit.
-func (r *room) isMovePostponed(target *replication.Link) bool {
+func (r *ownedRoom) isMovePostponed(target *replication.Link) bool {
 	n, d := r.node, r.node.drain
 	if d == nil || len(d.callbacks) > 0 && n.loop.Now().Sub(d.startTime) >= maxPostponement {
 		return false
@@ -31,24 +32,24 @@ func (r *room) isMovePostponed(target *replication.Link) bool {
 }
 
 // isOptionalMovePostponed reports whether a move for capacity waits, because this node carries the room's media and target reaches none of its clients.
-func (r *room) isOptionalMovePostponed(target *replication.Link) bool {
+func (r *ownedRoom) isOptionalMovePostponed(target *replication.Link) bool {
 	n := r.node
 	return !n.mediaPath.IsSilent() && !n.mediaPath.HasFault() && r.hasClientKnownTo(target) && !n.peers.CanReachAnyClient(target.Address)
 }
 
 // mayHaveClientOutage reports whether a member has lost its media on this node, and may return with it.
-// The node's last acknowledgement limits that to memberTimeout, since a member with only signalling never times out.
-func (r *room) mayHaveClientOutage() bool {
+// The node's last acknowledgement limits that to room.MemberTimeout, since a member with only signalling never times out.
+func (r *ownedRoom) mayHaveClientOutage() bool {
 	n := r.node
-	return n.mediaPath.GetAcknowledgementAge() < memberTimeout && slices.ContainsFunc(r.members.ListValues(), func(m *member) bool {
+	return n.mediaPath.GetAcknowledgementAge() < room.MemberTimeout && slices.ContainsFunc(r.members.ListValues(), func(m *member) bool {
 		return m.negotiator.GetConnectTime() != 0 && (n.mediaPath.IsSilent() || !m.isConnected())
 	})
 }
 
 // hasClientKnownTo reports whether some member is connected, and has answered an offer that lists the standby.
-func (r *room) hasClientKnownTo(link *replication.Link) bool {
+func (r *ownedRoom) hasClientKnownTo(link *replication.Link) bool {
 	return slices.ContainsFunc(r.members.ListValues(), func(m *member) bool {
-		return m.isConnected() && (link.CanReach(&m.state) || m.getSession().IsListed(link.Epoch) && m.state.Session.ICE.RemoteUsername != "")
+		return m.isConnected() && (link.CanReach(m.state) || m.getSession().IsListed(link.Epoch) && m.state.Session.ICE.RemoteUsername != "")
 	})
 }
 

@@ -99,10 +99,10 @@ type generationReporter struct{ *Node }
 func (n generationReporter) WriteCopies(target roster.ReportTarget, done func()) {
 	n.clock.HandleLoss()
 	for _, r := range n.rooms.ListValues() {
-		if r.archiveRoster(); r.writer != nil {
+		if r.archiveRoster(); r.roster.GetWriter() != nil {
 			// The write fails if the store has a later state of the room, or a later room of its name.
-			r.writer.StageHeader()
-			r.rewriteDataLog()
+			r.roster.GetWriter().StageHeader()
+			r.roster.RewriteDataLog()
 		}
 	}
 	n.archive.StartReport(target, done)
@@ -125,13 +125,7 @@ func (n generationReporter) HandleOpen(hasMissed bool) {
 		n.startIncarnation()
 		n.registerSelf()
 	}
-	// An absent member may have followed a later owner, whose changes are lost. Its versions can now repeat.
-	for _, r := range n.rooms.ListValues() {
-		for _, m := range r.members.ListValues() {
-			if r.writer != nil && m.attachment == nil && m.state.MaxRosterVersion == 0 {
-				m.state.MaxRosterVersion = r.rosterVersion
-				m.markChanged(true)
-			}
-		}
+	for r := range n.rooms.IterateValues() {
+		r.roster.HandleNewGeneration()
 	}
 }

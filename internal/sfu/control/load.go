@@ -24,7 +24,7 @@ func (n *Node) startScheduler() {
 
 // needsFirstSession is false for a detached member, which is queued again when it attaches.
 func (m *member) needsFirstSession() bool {
-	return !m.room.isClosed && m.room.members.Get(m.state.Record.ID) == m && m.attachment != nil && m.getSession() == nil
+	return !m.room.isClosed && m.room.members.Get(m.state.Record.ID) == m && m.GetConnection() != nil && m.getSession() == nil
 }
 
 func (n *Node) handleSurge() {

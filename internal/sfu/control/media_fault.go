@@ -21,7 +21,7 @@ func (n *Node) handlePacketCounts(counts detector.PacketCounts) {
 }
 
 func (n *Node) hasAnsweredSession() bool {
-	return slices.ContainsFunc(n.rooms.ListValues(), func(r *room) bool {
+	return slices.ContainsFunc(n.rooms.ListValues(), func(r *ownedRoom) bool {
 		return slices.ContainsFunc(r.members.ListValues(), func(m *member) bool { return m.state.Session.RemoteFingerprint != "" })
 	})
 }
@@ -49,7 +49,7 @@ func (n *Node) checkMediaPath() {
 }
 
 // findHealthyTarget returns the standby to which a new move would go, if it has no fault and reaches a client of the room, or none is connected.
-func (r *room) findHealthyTarget() *replication.Link {
+func (r *ownedRoom) findHealthyTarget() *replication.Link {
 	link, members := r.standbys.GetMoveTarget(), r.members.ListValues()
 	if r.move != nil || link == nil || link.Peer.Load.HasMediaFault || link.Peer.Load.IsMediaSilent {
 		return nil
@@ -60,7 +60,7 @@ func (r *room) findHealthyTarget() *replication.Link {
 	return link
 }
 
-func (r *room) hasJustMoved() bool {
+func (r *ownedRoom) hasJustMoved() bool {
 	return r.takeoverTime != 0 && r.previousOwner == "" && !r.isFromDrain && r.node.loop.Now().Sub(r.takeoverTime) < detector.MoveCooldown
 }
 
@@ -78,7 +78,7 @@ func (m *member) listInitialStandbys() []*replication.Link {
 }
 
 // checkConnectionAttempts finds the clients that reach a standby and not this node. It moves a room that has several, or no other, or one that canMoveFor.
-func (r *room) checkConnectionAttempts() {
+func (r *ownedRoom) checkConnectionAttempts() {
 	n, now := r.node, r.node.monitor.GetRunningTime()
 	var failed []*member
 	connectedCount := 0
@@ -95,7 +95,7 @@ func (r *room) checkConnectionAttempts() {
 			HasHadMedia: m.negotiator.GetConnectTime() != 0, IsNodeSilent: n.mediaPath.IsOutboundSilent(),
 		}) {
 		case detector.AttemptOverdue:
-			if m.attachment != nil && r.standbys.GetLiveLink() != nil {
+			if m.GetConnection() != nil && r.standbys.GetLiveLink() != nil {
 				m.replaceSession("the client has not reached the room's owner")
 			}
 		case detector.AttemptJustFailed:
@@ -116,13 +116,13 @@ func (r *room) checkConnectionAttempts() {
 // canMoveFor reports whether a move to target would give the failed member media, and leave every other member with its own.
 // An identity that is in several of the node's rooms moves none, so that one client cannot empty a node.
 // Without the store this node could not become a standby, so the move would use up one of the room's failovers.
-func (r *room) canMoveFor(failed *member, target *replication.Link) bool {
-	if load := target.Peer.Load; load.IsDegraded() || load.GetFreeCount() < 0 || !target.CanReach(&failed.state) || r.node.store.hasRecentlyFailed() {
+func (r *ownedRoom) canMoveFor(failed *member, target *replication.Link) bool {
+	if load := target.Peer.Load; load.IsDegraded() || load.GetFreeCount() < 0 || !target.CanReach(failed.state) || r.node.store.hasRecentlyFailed() {
 		return false
 	}
-	wouldLoseMedia := func(m *member) bool { return m.isConnected() && !target.CanReach(&m.state) }
+	wouldLoseMedia := func(m *member) bool { return m.isConnected() && !target.CanReach(m.state) }
 	hasSameIdentity := func(m *member) bool { return m.state.Record.Identity == failed.state.Record.Identity }
-	return !slices.ContainsFunc(r.members.ListValues(), wouldLoseMedia) && !slices.ContainsFunc(r.node.rooms.ListValues(), func(other *room) bool {
+	return !slices.ContainsFunc(r.members.ListValues(), wouldLoseMedia) && !slices.ContainsFunc(r.node.rooms.ListValues(), func(other *ownedRoom) bool {
 		return other != r && slices.ContainsFunc(other.members.ListValues(), hasSameIdentity)
 	})
 }

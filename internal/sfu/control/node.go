@@ -24,6 +24,7 @@ import (
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/sfu/outbox"
 	"github.com/curvato/steadycall/internal/sfu/replication"
+	"github.com/curvato/steadycall/internal/sfu/room"
 	"github.com/curvato/steadycall/internal/sfu/scheduler"
 	"github.com/curvato/steadycall/internal/sfu/session"
 )
@@ -88,19 +89,16 @@ type Node struct {
 	starts      *scheduler.StartQueue[*member]
 	bursts      scheduler.BurstMeter
 
-	rooms         sorted.Map[string, *room]
-	standbyRooms  sorted.Map[string, *standbyRoom]
-	ownerWatches  sorted.Map[string, *ownerWatch]
-	gateways      *gatewaylink.Links
-	lookups       *lookup.Service
-	renewer       *lookup.Renewer
-	scanner       *cleanup.Scanner
-	archive       *generation.Archive
-	dismissals    dismissals
-	resumeQueue   resumeQueue
-	replays       *replayQueue
-	snapshotCount uint64
-	data          *nodeData
+	rooms        sorted.Map[string, *ownedRoom]
+	standbyRooms sorted.Map[string, *standbyRoom]
+	ownerWatches sorted.Map[string, *ownerWatch]
+	gateways     *gatewaylink.Links
+	lookups      *lookup.Service
+	renewer      *lookup.Renewer
+	scanner      *cleanup.Scanner
+	archive      *generation.Archive
+	dismissals   dismissals
+	rosters      *room.Service
 	// participantCount, reservedCount and hintedCount are the sums over rooms, and replicatedCount is reservedCount for those with a standby.
 	participantCount, reservedCount, hintedCount, replicatedCount int
 	growth                                                        placement.GrowthForecast
@@ -111,7 +109,6 @@ type Node struct {
 	// gatewayLossTime is when no gateway last reached this node, and servedTime when it was
 	// last not alone in that. Both are on the monitor's running clock.
 	gatewayLossTime, servedTime eventloop.RunningTime
-	startTime                   eventloop.Time
 	// hasRegistered means that the store has had the record of self. Before that, the node claims no room.
 	isRegistering, hasRegistered bool
 	// isExiting means that the node has announced its exit.
@@ -124,14 +121,12 @@ type Node struct {
 	unreliableUntil eventloop.Time
 	refusalCount    uint64
 	rejoinCount     uint64
-	eventCounters   outbox.Counters
 }
 
 // New starts a Node, which registers itself in the store.
 func New(config Config) *Node {
 	n := &Node{
-		config: config, loop: config.Loop, logger: config.Logger, startTime: config.Loop.Now(),
-
+		config: config, loop: config.Loop, logger: config.Logger,
 		self: registry.Node{
 			Name: config.Name, Address: config.Address, Zone: config.Zone,
 			Incarnation: config.Random.Uint64() | 1, Candidates: config.Candidates,
@@ -144,8 +139,12 @@ func New(config Config) *Node {
 	n.clock.Start()
 	n.retirements = registry.NewRetirements(n.loop, n.store, n.handleRetirement)
 	n.startReplication()
-	n.data = newNodeData(n)
-	n.replays = newReplayQueue(n.loop)
+	n.rosters = room.NewService(room.Config{
+		Loop: n.loop, GetRunningTime: n.monitor.GetRunningTime, Gateways: n.gateways, NewGrant: n.newGrant,
+		Clock: n.clock, GetGeneration: n.store.GetOpenRecord, IsStoreFailing: n.storePath.isFailing,
+		SettleOutage: func() { n.creditOutage(0) }, TrackRetirement: n.trackRetirement, SendDismissal: n.sendDismissal,
+		DataRates: config.DataRates, GetPayloadCache: n.payloads.GetCache, PostEvent: config.PostRoomEvent,
+	})
 	n.mediaPath = detector.NewMediaPath(n.loop, n.monitor.GetRunningTime, n.logger)
 	n.startScheduler()
 	n.registry = registry.WatchCell(n.store, n.logger, config.Address, n.handleRegistryChange)
@@ -170,7 +169,7 @@ func (n *Node) runMaintenance() {
 	n.peers.UpdateCutOffPeers()
 	for _, room := range n.rooms.ListValues() {
 		room.standbys.CheckStandbys()
-		room.advanceEnforcement()
+		room.roster.AdvanceEnforcement()
 		room.advanceMove()
 		room.checkSupersession()
 		room.reclaimClients()
@@ -200,7 +199,7 @@ func (n *Node) newGrant(epoch profile.Epoch) roster.Grant {
 	return roster.Grant{Address: n.self.Address, Incarnation: n.self.Incarnation, Epoch: epoch}
 }
 
-func (n *Node) getRoom(name string, epoch profile.Epoch) *room {
+func (n *Node) getRoom(name string, epoch profile.Epoch) *ownedRoom {
 	if room := n.rooms.Get(name); room != nil && room.key.Epoch == epoch {
 		return room
 	}

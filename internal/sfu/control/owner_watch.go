@@ -110,7 +110,7 @@ func (n *Node) handleSilentRooms(names []string) {
 // HasOpenSession implements detector.Clients.
 func (s *standbyRoom) HasOpenSession() bool {
 	return slices.ContainsFunc(s.replica.ListMembers(), func(state *wire.MemberState) bool {
-		return state.Session.ID != 0 && !hasClientQuit(state)
+		return state.Session.ID != 0 && !state.HasQuit()
 	})
 }
 

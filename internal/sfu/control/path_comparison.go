@@ -51,9 +51,9 @@ func (n *Node) listOwnedPaths() (rooms [][]detector.PathTarget) {
 		link := links[n.mediaPath.GetStandbyIndex(len(links))]
 		var targets []detector.PathTarget
 		for m := range r.members.IterateValues() {
-			if m.isConnected() && link.CanReach(&m.state) {
-				standbyKey := session.NewKey(mediaplane.RoomKey{Name: r.key.Name, Epoch: link.Epoch}, &m.state)
-				targets = append(targets, detector.PathTarget{Key: session.NewKey(r.key, &m.state), StandbyKey: standbyKey, Identity: m.state.Record.Identity})
+			if m.isConnected() && link.CanReach(m.state) {
+				standbyKey := session.NewKey(mediaplane.RoomKey{Name: r.key.Name, Epoch: link.Epoch}, m.state)
+				targets = append(targets, detector.PathTarget{Key: session.NewKey(r.key, m.state), StandbyKey: standbyKey, Identity: m.state.Record.Identity})
 			}
 		}
 		rooms = append(rooms, targets)

@@ -61,7 +61,7 @@ func (n *Node) recordInput(address string) {
 
 // updateBeaconProof rests on two facts. A standby that has taken the room says so before its
 // next message, and any other node claims a room only from an owner that is cut off from the gateways.
-func (r *room) updateBeaconProof() {
+func (r *ownedRoom) updateBeaconProof() {
 	n, state, now := r.node, &r.beaconProof, r.node.loop.Now()
 	state.clusterTerm.Extend(n.inputTime, beacon.MaxProofGap)
 	state.clusterTerm.Start = max(state.clusterTerm.Start, r.sizeLimit.termStart)
@@ -106,7 +106,7 @@ func (r *room) updateBeaconProof() {
 }
 
 // mayBeClaimedElsewhere reports whether a gateway is out of reach, and no standby's silence would reveal a partition.
-func (r *room) mayBeClaimedElsewhere() bool {
+func (r *ownedRoom) mayBeClaimedElsewhere() bool {
 	if slices.ContainsFunc(r.standbys.ListLinks(), func(link *replication.Link) bool { return !link.Peer.IsClosed }) {
 		return false
 	}
@@ -115,7 +115,7 @@ func (r *room) mayBeClaimedElsewhere() bool {
 }
 
 // proveRosterByStore reads the header, which another owner must rewrite before it can admit a member.
-func (r *room) proveRosterByStore() {
+func (r *ownedRoom) proveRosterByStore() {
 	state, requestTime := &r.beaconProof, r.node.loop.Now()
 	state.isReadingStore = true
 	roster.ReadHeader(r.node.store.GetUnguarded(), r.key.Name, func(header roster.Header, err error) {
@@ -125,14 +125,14 @@ func (r *room) proveRosterByStore() {
 		case header.Owner.Epoch <= r.key.Epoch:
 			state.rosterTerm.Extend(requestTime, beacon.MaxProofGap)
 			r.sendBeaconProof()
-		case r.writer != nil:
+		case r.roster.GetWriter() != nil:
 			// Unlike this read, a write detects a store that has lost data. Otherwise it is fenced, and the room yields.
-			r.writer.StageHeader()
+			r.roster.GetWriter().StageHeader()
 		}
 	})
 }
 
-func (r *room) sendBeaconProof() {
+func (r *ownedRoom) sendBeaconProof() {
 	state := &r.beaconProof
 	proof := beacon.Proof{Ownership: []beacon.Term{state.clusterTerm}, Roster: state.rosterTerm}
 	for _, link := range r.standbys.ListLinks() {
@@ -143,7 +143,7 @@ func (r *room) sendBeaconProof() {
 	for _, m := range r.members.ListValues() {
 		if publishing := m.state.GetEffectiveRecord().Publishing; publishing != (protocol.Publishing{}) && m.state.Record.Rights.CanPublish &&
 			(m.isMediaExpected() || m.isReturnAwaited()) {
-			sender := beacon.Sender{MemberID: m.state.Record.ID, Publishing: publishing, IsInherited: !m.hasJoinedThisOwner(), HasOwnOutage: m.hasOwnOutage()}
+			sender := beacon.Sender{MemberID: m.state.Record.ID, Publishing: publishing, IsInherited: !m.HasJoinedThisOwner(), HasOwnOutage: m.hasOwnOutage()}
 			sender.AbsenceTime, sender.IsUnresponsive = m.absence.provenTime, m.absence.isUnresponsive
 			if !sender.IsInherited {
 				sender.ConnectTime = m.negotiator.GetConnectTime()
@@ -159,19 +159,15 @@ func (r *room) sendBeaconProof() {
 			}
 		}
 	}
-	if state.unknownSender != 0 && r.writer == nil {
+	if state.unknownSender != 0 && r.roster.GetWriter() == nil {
 		proof.Senders = append(proof.Senders, beacon.Sender{MemberID: state.unknownSender, Publishing: protocol.Publishing{Microphone: true}})
 	}
 	r.sendCommand(mediaplane.SetProof{Room: r.key, Proof: proof})
 }
 
 // handleUnreplicatedMember starts a term for a member that an earlier owner has admitted without this node's knowledge.
-func (r *room) handleUnreplicatedMember(id protocol.MemberID) {
+func (r *ownedRoom) handleUnreplicatedMember(id protocol.MemberID) {
 	r.beaconProof.unknownSender, r.beaconProof.rosterTerm.Start = id, r.node.loop.Now()
-}
-
-func (m *member) hasJoinedThisOwner() bool {
-	return m.joinTime != 0 && uint64(m.state.Record.ID) > m.room.loadedVersion
 }
 
 // detectOwnOutage sets HasOwnOutage, which outlasts the member's session and this owner.
@@ -192,7 +188,7 @@ func (m *member) detectOwnOutage() {
 	term := state.clusterTerm.Intersect(state.rosterTerm)
 	if term.Intersect(outage) == outage && outage.Start.Sub(state.standbySilenceTime) > maxDepartureAge {
 		m.state.HasOwnOutage = true
-		m.markChanged(true)
+		m.MarkChanged(true)
 	}
 }
 
@@ -216,9 +212,9 @@ func (m *member) hasOwnOutage() bool {
 // isMediaExpected reports whether a failure could be what keeps the member's media from the others. That is
 // not so for a member that joined this node and has yet to connect, or for one whose browser was closed.
 func (m *member) isMediaExpected() bool {
-	state, replica := &m.state, m.state.Session.Replica
+	state, replica := m.state, m.state.Session.Replica
 	isOffline := replica != nil && replica.Media.IsOffline && !m.room.node.mediaPath.IsSilent()
 	isClosed := state.HasClosedConnection && (m.getSession() == nil || isOffline) && (m.negotiator.GetConnectTime() != 0 || !m.negotiator.WasConnectingAtTakeover())
-	isNew := m.hasJoinedThisOwner() && m.negotiator.GetConnectTime() == 0
+	isNew := m.HasJoinedThisOwner() && m.negotiator.GetConnectTime() == 0
 	return !isNew && !isClosed && !state.IsLeaving && !state.Record.IsSignallingOnly
 }

@@ -15,7 +15,7 @@ const reclaimDelay = 6 * time.Second
 // isReclaimable reports whether the member is attached, its media stopped when a lost standby
 // could take over, and its own link works: it answers ICE checks, or has connected to a gateway since.
 func (m *member) isReclaimable() bool {
-	a, s, now := m.attachment, m.getSession(), m.room.node.loop.Now()
+	a, s, now := m.GetConnection(), m.getSession(), m.room.node.loop.Now()
 	if a == nil || s == nil || !s.IsOffline() || m.departureTime <= s.GetStartTime() || now.Sub(m.departureTime) < reclaimDelay {
 		return false
 	}
@@ -24,13 +24,13 @@ func (m *member) isReclaimable() bool {
 }
 
 // reclaimClients replaces the sessions of such clients once they are attached, and a write has shown that this node is the owner.
-func (r *room) reclaimClients() {
-	if r.writer == nil || r.isReclaiming || r.standbys.GetLossTime() == 0 || !slices.ContainsFunc(r.members.ListValues(), (*member).isReclaimable) {
+func (r *ownedRoom) reclaimClients() {
+	if r.roster.GetWriter() == nil || r.isReclaiming || r.standbys.GetLossTime() == 0 || !slices.ContainsFunc(r.members.ListValues(), (*member).isReclaimable) {
 		return
 	}
 	r.isReclaiming = true
-	r.writer.StageHeader()
-	r.writer.RunAfterCommit(func() {
+	r.roster.GetWriter().StageHeader()
+	r.roster.GetWriter().RunAfterCommit(func() {
 		r.isReclaiming = false
 		for _, m := range r.members.ListValues() {
 			if m.isReclaimable() {

@@ -30,7 +30,7 @@ func (m *member) handleRejoin(request *protocol.Rejoin) {
 // handleIgnoredNomination replaces the session, since the client still receives beacons and requests no rejoin.
 // A detached client could not get the offer, so it keeps its downlink until it has attached.
 func (m *member) handleIgnoredNomination() {
-	if m.attachment != nil {
+	if m.GetConnection() != nil {
 		m.replaceSession("the client sends no media on the nominated path")
 	}
 }
@@ -43,12 +43,12 @@ func (m *member) checkRejoinCause() {
 		return
 	}
 	check := func() {
-		if r.isClosed || r.writer == nil || !m.hasOnlySignalling() || r.node.monitor.IsStalling() {
+		if r.isClosed || r.roster.GetWriter() == nil || !m.hasOnlySignalling() || r.node.monitor.IsStalling() {
 			return
 		}
 		// The write fails if it is this node that is cut off, or if the standby has claimed the room.
-		r.writer.StageHeader()
-		r.writer.RunAfterCommit(r.replaceDepartedSessions)
+		r.roster.GetWriter().StageHeader()
+		r.roster.GetWriter().RunAfterCommit(r.replaceDepartedSessions)
 	}
 	r.node.loop.RunAfter(returnTimeout, check)
 	if m.getSession().GetUnreachableTime() == 0 {
@@ -60,11 +60,11 @@ func (m *member) checkRejoinCause() {
 // hasOnlySignalling reports whether the member is attached, and has stopped exchanging media with this node.
 func (m *member) hasOnlySignalling() bool {
 	s := m.getSession()
-	return m.attachment != nil && s != nil && s.IsNominated() && s.GetUnreachableTime() != 0 && m.room.node.loop.Now().Sub(s.GetUnreachableTime()) >= returnTimeout
+	return m.GetConnection() != nil && s != nil && s.IsNominated() && s.GetUnreachableTime() != 0 && m.room.node.loop.Now().Sub(s.GetUnreachableTime()) >= returnTimeout
 }
 
 // replaceDepartedSessions covers every member, since those that follow one standby miss no media from each other.
-func (r *room) replaceDepartedSessions() {
+func (r *ownedRoom) replaceDepartedSessions() {
 	for _, m := range r.members.ListValues() {
 		if !r.isClosed && m.hasOnlySignalling() {
 			m.replaceSession("the client seems to have moved to a node that is cut off")

@@ -28,12 +28,12 @@ type relocation struct {
 
 // isMuchEmptier reports whether a node with load and this room would have replication.MinFreeShare fewer participants than the owner has.
 // It compares counts, because an empty node has not measured its capacity.
-func (r *room) isMuchEmptier(load wire.Load) bool {
+func (r *ownedRoom) isMuchEmptier(load wire.Load) bool {
 	return float64(load.ReservedCount+r.reservedCount) <= (1-replication.MinFreeShare)*float64(r.node.reservedCount)
 }
 
 // moveIfOutgrown moves a room that was refused a member, if a peer can hold it with space to grow.
-func (r *room) moveIfOutgrown() {
+func (r *ownedRoom) moveIfOutgrown() {
 	if r.isRelocating() || float64(r.node.countRelocatingParticipants()) > maxRelocatingShare*float64(r.node.participantCount) {
 		return
 	}
@@ -44,7 +44,7 @@ func (r *room) moveIfOutgrown() {
 	})
 }
 
-func (r *room) isRelocating() bool { return r.move != nil || r.relocation != nil }
+func (r *ownedRoom) isRelocating() bool { return r.move != nil || r.relocation != nil }
 
 func (n *Node) countRelocatingParticipants() (count int) {
 	for _, r := range n.rooms.ListValues() {
@@ -55,14 +55,14 @@ func (n *Node) countRelocatingParticipants() (count int) {
 	return count
 }
 
-func (r *room) startRelocation(canReceive func(wire.Load) bool) {
+func (r *ownedRoom) startRelocation(canReceive func(wire.Load) bool) {
 	if !r.isRelocating() {
 		r.relocation = &relocation{endTime: r.node.loop.Now().Add(replication.RetirementTimeout), canReceive: canReceive}
 		r.advanceRelocation()
 	}
 }
 
-func (r *room) advanceRelocation() {
+func (r *ownedRoom) advanceRelocation() {
 	n, link, canReceive := r.node, r.standbys.GetMoveTarget(), r.relocation.canReceive
 	switch {
 	case r.move != nil || link == nil || n.loop.Now() > r.relocation.endTime:
@@ -107,7 +107,7 @@ func (n *Node) relocateRooms() {
 		return
 	}
 	for _, r := range n.rooms.ListValues() {
-		if r.takeoverTime == 0 && !r.isRecovered || r.participantCount == 0 || r.hasJustMoved() || r.isRelocating() || r.writer == nil {
+		if r.takeoverTime == 0 && !r.isRecovered || r.participantCount == 0 || r.hasJustMoved() || r.isRelocating() || r.roster.GetWriter() == nil {
 			continue
 		}
 		r.startRelocation(func(load wire.Load) bool {

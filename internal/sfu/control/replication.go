@@ -51,7 +51,7 @@ func (n *Node) handleReplicationAck(ack *wire.ReplicationAck) {
 	}
 	r := n.rooms.Get(ack.Room)
 	if !ack.IsDeclined && !ack.NeedsSnapshot {
-		r.handleVersionAck(link.Grant, ack.RosterVersion)
+		r.roster.HandleHolderAck(link.Grant, ack.RosterVersion)
 	}
 	result := link.HandleAck(ack)
 	if result.IsFirst {
@@ -71,7 +71,7 @@ func (n *Node) handleStandbyPath(path *wire.StandbyPath) {
 	}
 }
 
-func (r *room) addStandbysToSessions() {
+func (r *ownedRoom) addStandbysToSessions() {
 	for _, member := range r.members.ListValues() {
 		if member.getSession() != nil {
 			member.getSession().AddStandbys()
@@ -79,7 +79,7 @@ func (r *room) addStandbysToSessions() {
 	}
 }
 
-func (r *room) newStandbyGroup() *replication.Group {
+func (r *ownedRoom) newStandbyGroup() *replication.Group {
 	return replication.NewGroup(replication.GroupConfig{
 		Room: r.key.Name, Logger: r.logger, Peers: r.node.peers, Payloads: r.node.payloads,
 		Source: replicatedRoom{r}, Observer: replicatedRoom{r},
@@ -87,16 +87,16 @@ func (r *room) newStandbyGroup() *replication.Group {
 }
 
 // replicatedRoom implements replication.Source and replication.Observer.
-type replicatedRoom struct{ *room }
+type replicatedRoom struct{ *ownedRoom }
 
-func (r replicatedRoom) GetWriter() *roster.Writer   { return r.writer }
-func (r replicatedRoom) GetDataLog() *datalog.Log    { return r.data.log }
+func (r replicatedRoom) GetWriter() *roster.Writer   { return r.roster.GetWriter() }
+func (r replicatedRoom) GetDataLog() *datalog.Log    { return r.roster.GetDataLog() }
 func (r replicatedRoom) GetReservedCount() int       { return r.reservedCount }
-func (r replicatedRoom) HasWaitingRestriction() bool { return len(r.enforcement.requests) > 0 }
+func (r replicatedRoom) HasWaitingRestriction() bool { return r.roster.HasWaitingRestriction() }
 
 func (r replicatedRoom) GetMember(id protocol.MemberID) *wire.MemberState {
 	if m := r.members.Get(id); m != nil {
-		return &m.state
+		return m.state
 	}
 	return nil
 }
@@ -104,7 +104,7 @@ func (r replicatedRoom) GetMember(id protocol.MemberID) *wire.MemberState {
 func (r replicatedRoom) IterateMembers() iter.Seq[*wire.MemberState] {
 	return func(yield func(*wire.MemberState) bool) {
 		for m := range r.members.IterateValues() {
-			if !yield(&m.state) {
+			if !yield(m.state) {
 				return
 			}
 		}
@@ -121,21 +121,18 @@ func (r replicatedRoom) GetMove() replication.Move {
 func (r replicatedRoom) NewMessage() *wire.Replication {
 	n, now := r.node, r.node.loop.Now()
 	return &wire.Replication{
-		Room: r.key.Name, Owner: n.newGrant(r.key.Epoch), RosterVersion: r.rosterVersion, ReservedCount: r.reservedCount,
+		Room: r.key.Name, Owner: n.newGrant(r.key.Epoch), RosterVersion: r.roster.GetVersion(), ReservedCount: r.reservedCount,
 		HintLifetime: r.getHintLifetime(), IsDamped: now < r.dampedUntil, IsDraining: n.drain != nil,
-		LastSerial: r.lastSerial, SendTime: int64(now), Data: r.getDataStatus(),
+		LastSerial: r.lastSerial, SendTime: int64(now), Data: r.roster.GetDataStatus(),
 	}
 }
 
-// NeedsStandbys reports whether the room has or awaits members, or has state that must outlast this node and the store.
-// That includes a changed or inherited roster, until the room's release.
 func (r replicatedRoom) NeedsStandbys() bool {
-	return r.participantCount > 0 || r.reservation.isPending || r.rosterVersion > r.loadedVersion || r.takeoverTime != 0 ||
-		!r.outbox.IsEmpty() || r.writer.GetHeader().HasActiveRemovals(r.node.clock.GetLowerBound())
+	return r.participantCount > 0 || r.reservation.isPending || r.roster.HasStateToKeep()
 }
 
 func (r replicatedRoom) HandleDrop(link *replication.Link) {
-	r.broadcast(protocol.ServerMessage{Revoke: &protocol.Revoke{Epoch: uint32(link.Epoch)}})
+	r.roster.Broadcast(protocol.ServerMessage{Revoke: &protocol.Revoke{Epoch: uint32(link.Epoch)}})
 	// Pass any serial that the previous standby issued, in case it took over and died unnoticed.
 	r.lastSerial = max(r.lastSerial, uint64(link.Epoch)<<serialBits|1<<(serialBits-1))
 }
@@ -147,10 +144,5 @@ func (r replicatedRoom) HandleAppointment() {
 	r.updateCounts()
 }
 
-func (r replicatedRoom) HandlePayloadAck() {
-	if r.data.write.isWaiting {
-		r.node.data.timer.SetNoLaterThan(r.node.loop.Now())
-	}
-}
-
-func (r replicatedRoom) HandleFetchedPayloads() { r.node.loop.RunAfter(0, r.sendCommittedData) }
+func (r replicatedRoom) HandlePayloadAck()      { r.roster.HandlePayloadAck() }
+func (r replicatedRoom) HandleFetchedPayloads() { r.roster.HandleFetchedPayloads() }

@@ -36,27 +36,25 @@ func (n *Node) admitRoom(sizeHint int) (expectedCount int, refusal *protocol.Err
 }
 
 // admitFirstJoin runs the admission that the room's claim omitted. If it fails, the room is released so that
-// the gateway places it again, or a is refused if the room still needs this owner.
-func (r *room) admitFirstJoin(a *attachment) bool {
-	expectedCount, refusal := r.node.admitRoom(a.Request.SizeHint)
+// the gateway places it again, or refuse is called if the room still needs this owner.
+func (r *ownedRoom) admitFirstJoin(sizeHint int, refuse func(*protocol.Error)) bool {
+	expectedCount, refusal := r.node.admitRoom(sizeHint)
 	if refusal == nil {
 		r.reservation.needsAdmission = false
-		r.reserveGrowth(expectedCount, a.Request.SizeHint > 0)
+		r.reserveGrowth(expectedCount, sizeHint > 0)
 		return true
 	}
 	r.node.loop.RunAfter(minReleaseDelay, func() {
-		if !r.isClosed && r.reservation.needsAdmission && r.isEmpty() {
+		if !r.isClosed && r.reservation.needsAdmission && r.roster.IsEmpty() {
 			r.releaseIfSettled()
 		}
-		if !a.IsClosed() && !a.isCancelled {
-			a.Refuse(refusal)
-		}
+		refuse(refusal)
 	})
 	return false
 }
 
 // startReservationCheck defers the room's joins if this node could not also inherit a peer's room of the same size.
-func (r *room) startReservationCheck() {
+func (r *ownedRoom) startReservationCheck() {
 	n := r.node
 	if !n.peers.HasPossibleTarget() || r.admitBesideReservation(r.expectedCount) == nil {
 		return
@@ -66,27 +64,49 @@ func (r *room) startReservationCheck() {
 	n.loop.RunAfter(maxReplicationLag+time.Duration(n.config.Random.Int64N(int64(maxReservationJitter))), r.finishReservationCheck)
 }
 
-func (r *room) finishReservationCheck() {
+func (r *ownedRoom) finishReservationCheck() {
 	if r.isClosed {
 		return
 	}
 	r.reservation = reservationCheck{refusal: r.admitBesideReservation(0)}
-	r.runDeferred()
+	r.roster.RunDeferred()
 	if r.reservation.refusal == nil {
 		return
 	}
 	r.node.refusalCount++
 	r.reservation, r.expectedCount = reservationCheck{}, 0
 	r.updateCounts()
-	if r.isEmpty() {
+	if r.roster.IsEmpty() {
 		r.releaseIfSettled()
 	}
 }
 
 // admitBesideReservation returns nil if count participants fit beside the node's reservations and the rooms that it is known to inherit.
-func (r *room) admitBesideReservation(count int) *protocol.Error {
+func (r *ownedRoom) admitBesideReservation(count int) *protocol.Error {
 	n := r.node
 	load := n.getLoad()
 	load.InheritedCount -= n.estimateUnreplicatedShare(0)
 	return n.getResources().GetMemberCapacity().Admit(load, count)
+}
+
+// admitMember returns nil if the node has capacity for one more member of this room.
+func (r *ownedRoom) admitMember(identity string) *protocol.Error {
+	n := r.node
+	if r.reservation.refusal != nil {
+		return r.reservation.refusal
+	}
+	resources := n.getResources()
+	isReserved := r.participantCount < r.reservedCount && n.participantCount < resources.MaxParticipants
+	if isReserved || r.roster.GetWriter().Staged.FindIdentity(identity) != 0 {
+		return nil
+	}
+	// The growth of this room alone does not indicate a surge at the peers.
+	load := n.getLoad()
+	load.InheritedCount -= n.estimateUnreplicatedShare(0) - n.estimateUnreplicatedShare(r.reservedCount-r.replicatedCount)
+	refusal := resources.GetMemberCapacity().Admit(load, 1)
+	if refusal != nil {
+		n.refusalCount++
+		r.moveIfOutgrown()
+	}
+	return refusal
 }

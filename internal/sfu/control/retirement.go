@@ -32,3 +32,10 @@ func (n *Node) startIncarnation() {
 	n.archive.Clear()
 	n.self.Incarnation, n.hasRegistered = n.config.Random.Uint64()|1, false
 }
+
+// trackRetirement asks to be kept informed of the process that holds grant, and reports whether it is known to be retired.
+func (n *Node) trackRetirement(grant roster.Grant) (isRetired bool) {
+	process := registry.Process{Address: grant.Address, Incarnation: grant.Incarnation}
+	n.retirements.Track(process)
+	return n.retirements.IsRetired(process)
+}

@@ -2,7 +2,6 @@ package control
 
 import (
 	"log/slog"
-	"maps"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
@@ -12,8 +11,8 @@ import (
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/detector"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
-	"github.com/curvato/steadycall/internal/sfu/outbox"
 	"github.com/curvato/steadycall/internal/sfu/replication"
+	"github.com/curvato/steadycall/internal/sfu/room"
 	"github.com/curvato/steadycall/internal/sfu/session"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -29,48 +28,26 @@ const (
 	maxReplicationLag = 500 * time.Millisecond
 	// emptyTimeout is how long an empty room keeps its owner, for a member who reloads the page.
 	emptyTimeout = 5 * time.Second
-	// verifyInterval spaces the writes by which an owner without clients learns
-	// whether they have gone to a later owner that could not tell it.
-	verifyInterval = 3 * time.Second
 	// serialBits is the width of the counter in session IDs. The
 	// epoch above it makes them rise across owners without a write to the store.
 	serialBits = 30
 )
 
-// room is a room that this node owns.
-type room struct {
+// ownedRoom is a room that this node owns. It connects the roster to the members' media, the standbys and the node's load.
+type ownedRoom struct {
 	node   *Node
 	key    mediaplane.RoomKey
 	logger *slog.Logger
-	// writer is nil from a takeover until its claim commits. Meanwhile members
-	// and rosterVersion are those that were replicated, and roster requests wait in deferred.
-	writer        *roster.Writer
-	deferred      []func()
-	members       sorted.Map[protocol.MemberID, *member]
-	rosterVersion uint64
-	// loadedVersion is the roster version at this node's claim.
-	loadedVersion uint64
-	attachments   map[*attachment]struct{}
-	speakers      speakerList
-	data          roomData
-	lastSerial    uint64
-	outbox        outbox.Outbox
-	enforcement   roomEnforcement
-	// endVersion is that of the last leave of the latest end of a room above maxAnnouncedEndSize, or 0.
-	endVersion uint64
-
-	encodedRoster encodedRoster
-	resumes       roomResumes
-	claimProbe    claimProbe
-	beaconProof   beaconProof
-	sizeLimit     roomSizeLimit
+	roster *room.Room
+	// members holds the media side of each member.
+	members     sorted.Map[protocol.MemberID, *member]
+	speakers    speakerList
+	lastSerial  uint64
+	claimProbe  claimProbe
+	beaconProof beaconProof
+	sizeLimit   roomSizeLimit
 	// isRecovered means that the room was claimed with members and without a replica, and isReclaiming that reclaimClients awaits its write.
 	isRecovered, isReclaiming bool
-	// rateLimiters holds, by identity, the buckets that are not full.
-	rateLimiters map[string]wire.RateLimiter
-
-	// pacedMembers holds the members whose update waits for its turn.
-	pacedMembers []*member
 
 	sessionConfig *session.Config
 	standbys      *replication.Group
@@ -91,19 +68,18 @@ type room struct {
 	// replicationLagEndTime is maxReplicationLag after the claim of a new room.
 	replicationLagEndTime eventloop.Time
 	reservation           reservationCheck
-	// attachedTime is when the room last had a client, or verified its ownership for lack of one.
-	attachedTime eventloop.Time
-	timer        *eventloop.Timer
-	isClosed     bool
+	timer                 *eventloop.Timer
+	isClosed              bool
 }
 
-func (n *Node) addRoom(key mediaplane.RoomKey) *room {
-	r := &room{
+func (n *Node) addRoom(key mediaplane.RoomKey) *ownedRoom {
+	r := &ownedRoom{
 		node: n, key: key, logger: n.logger.With("room", key.Name, "epoch", key.Epoch),
-		attachments: map[*attachment]struct{}{}, rateLimiters: map[string]wire.RateLimiter{}, lastSerial: uint64(key.Epoch) << serialBits,
-		growthEndTime: n.loop.Now().Add(growthPeriod), occupiedTime: n.loop.Now(), attachedTime: n.loop.Now(),
+		lastSerial:    uint64(key.Epoch) << serialBits,
+		growthEndTime: n.loop.Now().Add(growthPeriod), occupiedTime: n.loop.Now(),
 	}
 	r.standbys = r.newStandbyGroup()
+	r.roster = n.rosters.NewRoom(key.Name, key.Epoch, r.logger, roomHost{r}, r.standbys)
 	r.sessionConfig = r.newSessionConfig()
 	r.timer = n.loop.RunAfter(roomTickInterval, r.runTick)
 	n.rooms.Put(key.Name, r)
@@ -111,7 +87,7 @@ func (n *Node) addRoom(key mediaplane.RoomKey) *room {
 }
 
 // openClaimedRoom starts to own a room without inheriting any session. previous is the header before the claim.
-func (n *Node) openClaimedRoom(previous roster.Header, grant roster.Grant, writer *roster.Writer) *room {
+func (n *Node) openClaimedRoom(previous roster.Header, grant roster.Grant, writer *roster.Writer) *ownedRoom {
 	r := n.addRoom(mediaplane.RoomKey{Name: previous.Room, Epoch: grant.Epoch})
 	r.sendCommand(mediaplane.OpenRoom{Room: r.key})
 	if previous.MemberCount > 0 {
@@ -129,8 +105,31 @@ func (n *Node) openClaimedRoom(previous roster.Header, grant roster.Grant, write
 	return r
 }
 
+// installWriter follows the commit of the claim, which has replaced previous.
+func (r *ownedRoom) installWriter(previous roster.Header, writer *roster.Writer) {
+	writer.HandleFenced, writer.HandleLoss = r.yieldOwnership, r.reportLoss
+	r.roster.SetWriter(writer)
+	for _, link := range r.standbys.ListLinks() {
+		// The previous owner may have dropped an adopted standby just before its failure.
+		if link.IsDropped() {
+			link.MarkDeclined()
+		}
+		r.roster.HandleHolderAck(link.Grant, link.GetAckedVersion())
+	}
+	for _, superseded := range previous.ListHolders() {
+		if superseded.Epoch == r.key.Epoch || r.node.getStandbyLink(r.key.Name, superseded.Epoch) != nil {
+			continue
+		}
+		if superseded.Address != r.node.self.Address {
+			r.sendLocation(superseded.Address)
+		}
+	}
+	r.announceClaim(previous.Owner)
+	r.roster.LoadRoster(previous)
+}
+
 // reserveGrowth keeps capacity for a new room to reach expectedCount.
-func (r *room) reserveGrowth(expectedCount int, isHinted bool) {
+func (r *ownedRoom) reserveGrowth(expectedCount int, isHinted bool) {
 	r.expectedCount, r.isHinted = expectedCount, isHinted
 	r.replicationLagEndTime = r.node.loop.Now().Add(maxReplicationLag)
 	if isHinted {
@@ -145,7 +144,7 @@ func (r *room) reserveGrowth(expectedCount int, isHinted bool) {
 }
 
 // getHintLifetime returns the time until the reservation of the room's size hint ends, or 0 if it has none.
-func (r *room) getHintLifetime() time.Duration {
+func (r *ownedRoom) getHintLifetime() time.Duration {
 	if !r.isHinted || r.expectedCount == 0 {
 		return 0
 	}
@@ -153,11 +152,8 @@ func (r *room) getHintLifetime() time.Duration {
 }
 
 // updateCounts refreshes the room's part of the node's load. Joins in flight count.
-func (r *room) updateCounts() {
-	n, participantCount := r.node, r.members.GetCount()
-	if r.writer != nil {
-		participantCount = r.writer.Staged.GetMemberCount()
-	}
+func (r *ownedRoom) updateCounts() {
+	n, participantCount := r.node, r.roster.GetParticipantCount()
 	reservedCount := max(participantCount, r.expectedCount)
 	if r.isClosed {
 		participantCount, reservedCount = 0, 0
@@ -182,7 +178,7 @@ func (r *room) updateCounts() {
 	r.standbys.UpdateLoads()
 }
 
-func (r *room) runTick() {
+func (r *ownedRoom) runTick() {
 	now := r.node.loop.Now()
 	// On a grid, the replications of many rooms share a write and a wake-up.
 	r.timer.SetAt(now.Add(roomTickInterval - maintenanceInterval + 1).RoundUp(maintenanceInterval))
@@ -190,25 +186,13 @@ func (r *room) runTick() {
 		r.expectedCount = 0
 	}
 	r.updateCounts()
-	maps.DeleteFunc(r.rateLimiters, func(_ string, limiter wire.RateLimiter) bool { return limiter.IsFull(now) })
-	r.runDataTick()
-	for _, member := range r.members.ListValues() {
-		member.runTick()
-	}
-	r.encodedRoster = encodedRoster{}
-	r.dropClosedResumes()
-	r.node.resumeQueue.enqueue(r)
+	r.roster.RunTick()
 	r.standbys.SendChanges()
 	if r.speakers.reported != nil {
 		r.reportSpeakers()
 	}
-	if len(r.attachments) > 0 {
-		r.attachedTime = now
-	} else if r.writer != nil && !r.isEmpty() && now.Sub(r.attachedTime) >= verifyInterval {
-		r.attachedTime = now
-		r.writer.StageHeader()
-	}
-	if !r.isEmpty() {
+	r.roster.VerifyOwnership()
+	if !r.roster.IsEmpty() {
 		r.occupiedTime = now
 	} else if now.Sub(r.occupiedTime) >= emptyTimeout {
 		r.expectedCount = 0
@@ -217,31 +201,25 @@ func (r *room) runTick() {
 }
 
 // releaseIfSettled gives up an empty room, unless its webhook events or a request of the server API still need this owner.
-func (r *room) releaseIfSettled() {
-	if r.outbox.IsEmpty() && len(r.enforcement.requests) == 0 {
+func (r *ownedRoom) releaseIfSettled() {
+	if r.roster.GetOutbox().IsEmpty() && !r.roster.HasWaitingRestriction() {
 		r.release()
 	}
 }
 
-func (r *room) isEmpty() bool {
-	return r.writer != nil && r.members.GetCount() == 0 && r.writer.Staged.GetVersion() == r.rosterVersion
-}
-
-// release gives up an empty room. Its log stays in the store, to answer delayed retries.
-func (r *room) release() {
+// release gives up an empty room.
+func (r *ownedRoom) release() {
 	r.close(roster.Grant{}, 0)
-	r.writer.HandleCommit, r.writer.HandleFenced = nil, func(roster.Grant) {}
-	r.deleteData()
-	r.writer.StageRelease()
-	r.writer.RunAfterCommit(r.archiveRoster)
+	r.roster.StageRelease()
+	r.roster.GetWriter().RunAfterCommit(r.archiveRoster)
 }
 
 // yieldOwnership ends the term in favour of owner, which is zero if it is unknown.
-func (r *room) yieldOwnership(owner roster.Grant) {
+func (r *ownedRoom) yieldOwnership(owner roster.Grant) {
 	r.logger.Info("room yielded", "owner", owner.Address, "ownerEpoch", owner.Epoch)
 	r.node.mediaPath.HandleRoomLoss()
-	if r.writer != nil {
-		r.writer.Close()
+	if r.roster.GetWriter() != nil {
+		r.roster.GetWriter().Close()
 	}
 	var closeDelay time.Duration
 	if r.move != nil && r.move.target != nil {
@@ -253,21 +231,17 @@ func (r *room) yieldOwnership(owner roster.Grant) {
 }
 
 // close ends the term, and the forwarding of audio after closeDelay.
-func (r *room) close(owner roster.Grant, closeDelay time.Duration) {
+func (r *ownedRoom) close(owner roster.Grant, closeDelay time.Duration) {
 	n := r.node
 	r.isClosed = true
 	r.timer.Stop()
-	r.outbox.Close()
+	r.roster.Close()
 	r.archiveRoster()
 	r.standbys.Close(owner)
 	r.updateCounts()
 	n.rooms.Delete(r.key.Name)
 	for _, member := range r.members.ListValues() {
 		member.negotiator.Stop()
-	}
-	// The order of this iteration has no effect on any output.
-	for attachment := range r.attachments {
-		attachment.Close()
 	}
 	n.gateways.SendToAll(&wire.Envelope{Location: &wire.Location{Room: r.key.Name, Owner: owner, DeniedEpoch: r.key.Epoch}})
 	if closeDelay == 0 {
@@ -278,27 +252,54 @@ func (r *room) close(owner roster.Grant, closeDelay time.Duration) {
 	}
 }
 
-func (r *room) newLocationEnvelope() *wire.Envelope {
+func (r *ownedRoom) newLocationEnvelope() *wire.Envelope {
 	return &wire.Envelope{Location: &wire.Location{Room: r.key.Name, Owner: r.node.newGrant(r.key.Epoch)}}
 }
 
-func (r *room) announceOwnership() { r.node.gateways.SendToAll(r.newLocationEnvelope()) }
+func (r *ownedRoom) announceOwnership() { r.node.gateways.SendToAll(r.newLocationEnvelope()) }
 
-func (r *room) sendLocation(address string) { r.node.send(address, r.newLocationEnvelope()) }
+func (r *ownedRoom) sendLocation(address string) { r.node.send(address, r.newLocationEnvelope()) }
 
-func (r *room) sendCommand(command mediaplane.Command) {
+func (r *ownedRoom) sendCommand(command mediaplane.Command) {
 	r.node.workers.SendCommand(command)
 }
 
-func (r *room) allocateSerial() uint64 {
+func (r *ownedRoom) allocateSerial() uint64 {
 	r.lastSerial++
 	return r.lastSerial
 }
 
 // getSessionMember returns the member whose present session has key, or nil.
-func (r *room) getSessionMember(key mediaplane.SessionKey) *member {
+func (r *ownedRoom) getSessionMember(key mediaplane.SessionKey) *member {
 	if member := r.members.Get(key.MemberID); member != nil && member.getSession() != nil && member.state.Session.ID == key.SessionID {
 		return member
 	}
 	return nil
 }
+
+// roomHost implements room.Host.
+type roomHost struct{ room *ownedRoom }
+
+func (h roomHost) AddMember(id protocol.MemberID, entry *room.Member) room.Media {
+	m := &member{Member: entry, room: h.room, state: entry.GetState()}
+	m.negotiator = session.NewNegotiator(h.room.sessionConfig, sessionMember{m}, m.state)
+	h.room.members.Put(id, m)
+	return memberMedia{m}
+}
+
+func (h roomHost) HandleUnreplicatedMember(id protocol.MemberID, isResuming bool) {
+	if isResuming {
+		h.room.awaitNewSession(id)
+	}
+	h.room.handleUnreplicatedMember(id)
+}
+
+func (h roomHost) HandleCountChange() { h.room.updateCounts() }
+
+func (h roomHost) AdmitRoom(sizeHint int, refuse func(*protocol.Error)) bool {
+	return !h.room.reservation.needsAdmission || h.room.admitFirstJoin(sizeHint, refuse)
+}
+
+func (h roomHost) AdmitMember(identity string) *protocol.Error { return h.room.admitMember(identity) }
+
+func (h roomHost) IsDeferringJoins() bool { return h.room.move != nil || h.room.reservation.isPending }

@@ -19,7 +19,7 @@ type roomSizeLimit struct {
 func (n *Node) checkSizeLimits() {
 	for direction := range forwarder.DirectionCount {
 		var survey detector.SizeSurvey
-		var affectedRooms []*room
+		var affectedRooms []*ownedRoom
 		largePacketTime := n.workers.GetLargePacketTime(direction)
 		if n.mediaPath.NeedsSizeSurvey(largePacketTime) && !n.mayLoseMediaToLoad() {
 			var clients []detector.SizeClient
@@ -38,7 +38,7 @@ func (n *Node) checkSizeLimits() {
 	}
 }
 
-func (r *room) applySizeVerdict(verdict detector.SizeVerdict) {
+func (r *ownedRoom) applySizeVerdict(verdict detector.SizeVerdict) {
 	r.sizeLimit.termStart = verdict.StartTime
 	if link := r.findHealthyTarget(); link != nil && verdict.ShouldMoveTo(link.Peer.Load) {
 		r.logger.Warn("large packets of the room's clients are lost, and small ones are not; moving it")
@@ -47,7 +47,7 @@ func (r *room) applySizeVerdict(verdict detector.SizeVerdict) {
 	}
 }
 
-func (r *room) appendSizeClients(clients []detector.SizeClient, direction forwarder.Direction) []detector.SizeClient {
+func (r *ownedRoom) appendSizeClients(clients []detector.SizeClient, direction forwarder.Direction) []detector.SizeClient {
 	for m := range r.members.IterateValues() {
 		if !m.isConnected() {
 			continue

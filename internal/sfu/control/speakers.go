@@ -21,13 +21,13 @@ type speakerList struct {
 	reported *protocol.Speakers
 }
 
-func (r *room) handleSpeakers(detected protocol.Speakers) {
+func (r *ownedRoom) handleSpeakers(detected protocol.Speakers) {
 	r.speakers.detected = detected
 	r.reportSpeakers()
 }
 
 // awaitSenders marks the list as incomplete until the inherited members can be heard.
-func (r *room) awaitSenders() {
+func (r *ownedRoom) awaitSenders() {
 	list := &r.speakers
 	for _, m := range r.members.ListValues() {
 		list.awaitedIDs = append(list.awaitedIDs, m.state.Record.ID)
@@ -39,7 +39,7 @@ func (r *room) awaitSenders() {
 }
 
 // awaitNewSession marks the list as incomplete while a member rejoins.
-func (r *room) awaitNewSession(id protocol.MemberID) {
+func (r *ownedRoom) awaitNewSession(id protocol.MemberID) {
 	list := &r.speakers
 	if slices.Contains(list.awaitedIDs, id) {
 		return
@@ -49,7 +49,7 @@ func (r *room) awaitNewSession(id protocol.MemberID) {
 	}
 }
 
-func (r *room) checkAwaitedSenders() {
+func (r *ownedRoom) checkAwaitedSenders() {
 	if r.isClosed {
 		return
 	}
@@ -57,9 +57,9 @@ func (r *room) checkAwaitedSenders() {
 	list.awaitedIDs = slices.DeleteFunc(list.awaitedIDs, func(id protocol.MemberID) bool {
 		m := r.members.Get(id)
 		if m == nil {
-			return r.writer != nil
+			return r.roster.GetWriter() != nil
 		}
-		return m.state.IsLeaving || m.hasQuit() || m.state.Record.IsSignallingOnly || !m.state.GetEffectiveRecord().Publishing.Microphone ||
+		return m.state.IsLeaving || m.state.HasQuit() || m.state.Record.IsSignallingOnly || !m.state.GetEffectiveRecord().Publishing.Microphone ||
 			m.getSession() != nil && m.getSession().HasInput()
 	})
 	r.reportSpeakers()
@@ -68,7 +68,7 @@ func (r *room) checkAwaitedSenders() {
 	}
 }
 
-func (r *room) reportSpeakers() {
+func (r *ownedRoom) reportSpeakers() {
 	list := &r.speakers
 	// The speakers may only seem to have stopped, and the clients must go on expecting them. A later tick reports the list.
 	if r.node.mayHaveLostClients() && len(list.awaitedIDs) == 0 && list.reported != nil && len(list.detected.Active) < len(list.reported.Active) {
@@ -86,5 +86,5 @@ func (r *room) reportSpeakers() {
 		return
 	}
 	list.reported = speakers
-	r.broadcast(protocol.ServerMessage{Speakers: speakers})
+	r.roster.Broadcast(protocol.ServerMessage{Speakers: speakers})
 }

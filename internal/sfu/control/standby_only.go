@@ -10,7 +10,7 @@ func (m *member) replaceSessionIfRestartFailed() {
 	r, s, now := m.room, m.getSession(), m.room.node.loop.Now()
 	switch {
 	case s == nil:
-	case m.attachment == nil || !s.IsRestartCheckedOnlyByStandby() || r.node.mediaPath.IsSilent() || now.Sub(r.beaconProof.standbySilenceTime) <= maxDepartureAge:
+	case m.GetConnection() == nil || !s.IsRestartCheckedOnlyByStandby() || r.node.mediaPath.IsSilent() || now.Sub(r.beaconProof.standbySilenceTime) <= maxDepartureAge:
 		m.standbyOnlyTime = 0
 	case now.Sub(cmp.Or(m.standbyOnlyTime, now)) >= returnTimeout:
 		m.replaceSession("the ICE restart has reached only a standby")

@@ -93,13 +93,13 @@ func (n *Node) GetStatus() Status {
 		IsReady:        n.isRegistered() && n.drain == nil && !n.storePath.isIsolated && !n.isUnserved() && !n.mediaPath.IsOutOfService(),
 		IsDraining:     n.drain != nil, ParticipantCount: n.participantCount, Load: n.getLoad(), CPUUtilization: n.workers.GetUsage().Utilization,
 		TakeoverCount: n.takeovers.takeoverCount, HandoverCount: n.takeovers.handoverCount,
-		RefusalCount: n.refusalCount, RejoinCount: n.rejoinCount, EventCounters: n.eventCounters,
+		RefusalCount: n.refusalCount, RejoinCount: n.rejoinCount, EventCounters: n.rosters.GetEventCounters(),
 		RecentTakeovers: slices.Clone(n.takeovers.recent), Workers: n.workers.ListReplies(),
 	}
 	for _, room := range n.rooms.ListValues() {
 		roomStatus := RoomStatus{
 			Name: room.key.Name, Epoch: room.key.Epoch, OwnerAddress: n.self.Address, ParticipantCount: room.members.GetCount(),
-			RosterVersion: room.rosterVersion,
+			RosterVersion: room.roster.GetVersion(),
 		}
 		if link := room.standbys.GetLiveLink(); link != nil {
 			roomStatus.StandbyAddress = link.Address

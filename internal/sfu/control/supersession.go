@@ -9,7 +9,7 @@ import (
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/detector"
 	"github.com/curvato/steadycall/internal/sfu/replication"
-	"github.com/curvato/steadycall/protocol"
+	"github.com/curvato/steadycall/internal/sfu/room"
 )
 
 // An owner that a partition has cut off from the store is not told of its successor. On the signs of one, it sends
@@ -36,7 +36,7 @@ type claimProbe struct {
 }
 
 // checkSupersession probes the store on the signs of a later owner, and sends the clients away if that fails.
-func (r *room) checkSupersession() {
+func (r *ownedRoom) checkSupersession() {
 	n, now := r.node, r.node.monitor.GetRunningTime()
 	hasSigns, suspicionTime := r.hasSupersessionSigns(), n.renewer.GetSuspicionTime()
 	isCheckDue := suspicionTime != 0 && now.Sub(max(r.claimProbe.startTime, suspicionTime)) >= claimCheckInterval
@@ -48,22 +48,22 @@ func (r *room) checkSupersession() {
 	}
 }
 
-func (r *room) probeClaim() {
-	if r.writer == nil || r.claimProbe.isWriting {
+func (r *ownedRoom) probeClaim() {
+	if r.roster.GetWriter() == nil || r.claimProbe.isWriting {
 		return
 	}
 	r.claimProbe = claimProbe{startTime: r.node.monitor.GetRunningTime(), isWriting: true}
-	r.writer.StageHeader()
-	r.writer.RunAfterCommit(func() { r.claimProbe.isWriting = false })
+	r.roster.GetWriter().StageHeader()
+	r.roster.GetWriter().RunAfterCommit(func() { r.claimProbe.isWriting = false })
 }
 
 // mayBeSuperseded reports whether the room has signs of a later owner, and the store cannot refute them.
-func (r *room) mayBeSuperseded() bool {
+func (r *ownedRoom) mayBeSuperseded() bool {
 	return r.node.storePath.isFailing() && r.hasSupersessionSigns()
 }
 
 // hasSupersessionSigns reports whether a node and a gateway are lost, and the clients' media does not show that the call is here.
-func (r *room) hasSupersessionSigns() bool {
+func (r *ownedRoom) hasSupersessionSigns() bool {
 	n := r.node
 	if !n.cluster.MayBePartitioned() {
 		return false
@@ -91,18 +91,18 @@ func (r *room) hasSupersessionSigns() bool {
 }
 
 // mayHaveRunningPredecessor reports whether the clients of an unclaimed room are due to look for its previous owner.
-func (r *room) mayHaveRunningPredecessor() bool {
+func (r *ownedRoom) mayHaveRunningPredecessor() bool {
 	age := r.node.loop.Now().Sub(r.takeoverTime)
-	return r.writer == nil && r.previousOwner != "" && age >= unclaimedDelay && age < 2*unclaimedDelay && r.node.cluster.MayBePartitioned()
+	return r.roster.GetWriter() == nil && r.previousOwner != "" && age >= unclaimedDelay && age < 2*unclaimedDelay && r.node.cluster.MayBePartitioned()
 }
 
 // redirection is one series of a member's connections that were sent away.
 type redirection struct{ firstTime, latestTime eventloop.Time }
 
-func (r *room) redirectMembers() {
+func (r *ownedRoom) redirectMembers() {
 	now := r.node.loop.Now()
 	for _, m := range r.members.ListValues() {
-		a, series := m.attachment, m.redirection
+		a, series := m.GetConnection(), m.redirection
 		if a == nil {
 			continue
 		}
@@ -112,13 +112,9 @@ func (r *room) redirectMembers() {
 		overtime := series.latestTime.Sub(series.firstTime) - redirectionPeriod
 		if now.Sub(a.ArrivalTime) >= min(max(overtime, minRedirectionDelay), maxRedirectionDelay) {
 			m.redirection = redirection{series.firstTime, now}
-			a.Refuse(newSupersededError())
+			a.Refuse(room.NewSupersededError())
 		}
 	}
-}
-
-func newSupersededError() *protocol.Error {
-	return protocol.NewUnavailableError("the room may have moved to a node that this gateway cannot reach")
 }
 
 func (m *member) isSendingMedia() bool {
@@ -130,7 +126,7 @@ func (m *member) isSendingMedia() bool {
 func (m *member) updateDeparture(wasSending bool) {
 	switch {
 	case !wasSending && !m.isSendingMedia():
-	case !m.isSendingMedia() && !m.state.HasClosedConnection && (m.room.writer == nil || m.room.hasRecentPeerLoss()):
+	case !m.isSendingMedia() && !m.state.HasClosedConnection && (m.room.roster.GetWriter() == nil || m.room.hasRecentPeerLoss()):
 		m.departureTime = m.room.node.loop.Now()
 	default:
 		m.departureTime = 0
@@ -138,7 +134,7 @@ func (m *member) updateDeparture(wasSending bool) {
 }
 
 // hasRecentPeerLoss reports whether a standby or another peer has stopped answering within detector.DepartureWindow.
-func (r *room) hasRecentPeerLoss() bool {
+func (r *ownedRoom) hasRecentPeerLoss() bool {
 	isJustLost := func(peer *liveness.Peer) bool {
 		return peer.IsDown(detector.InquiryDelay) && peer.GetDelay() < detector.DepartureWindow
 	}
@@ -146,7 +142,7 @@ func (r *room) hasRecentPeerLoss() bool {
 }
 
 // announceClaim has the gateways tell previousOwner of this node's committed claim, unless it has handed the room over.
-func (r *room) announceClaim(previousOwner roster.Grant) {
+func (r *ownedRoom) announceClaim(previousOwner roster.Grant) {
 	if r.previousOwner != "" || r.isRecovered {
 		envelope := r.newLocationEnvelope()
 		envelope.Location.PreviousOwner = previousOwner

@@ -21,7 +21,7 @@ const (
 
 // isCheckable reports whether the member has answered an offer that lists this node, and is expected to answer its checks.
 func (s *standbyRoom) isCheckable(state *wire.MemberState) bool {
-	return !hasClientQuit(state) && s.replica.IsOffered(state) && (state.Session.ICE.RemoteUsername != "" || s.replica.CanReach(state.Record.ID))
+	return !state.HasQuit() && s.replica.IsOffered(state) && (state.Session.ICE.RemoteUsername != "" || s.replica.CanReach(state.Record.ID))
 }
 
 // promote makes this node the owner. Media and signalling continue at once;
@@ -30,7 +30,10 @@ func (s *standbyRoom) promote(isPlanned bool) {
 	n, now, status := s.node, s.node.loop.Now(), s.replica.GetStatus()
 	s.unregister()
 	r := n.addRoom(s.key)
-	r.rosterVersion, r.expectedCount = status.RosterVersion, status.ReservedCount
+	// The retention continues from the latest replication. Time without an owner does not count.
+	status.Data.Clock += min(now.Sub(status.ReceiveTime), roomTickInterval)
+	r.roster.Inherit(status.RosterVersion, status.Data)
+	r.expectedCount = status.ReservedCount
 	if status.HintLifetime > 0 {
 		r.isHinted, r.growthEndTime = true, status.ReceiveTime.Add(status.HintLifetime)
 	}
@@ -45,12 +48,9 @@ func (s *standbyRoom) promote(isPlanned bool) {
 		n.bursts.RecordTakeover(now, s.replica.GetMemberCount())
 	}
 	for _, state := range s.replica.ListMembers() {
-		m := r.newMember()
-		m.state, m.presenceTime = *state, m.presenceTime.Add(-state.AbsenceDuration)
-		r.members.Put(state.Record.ID, m)
-		m.negotiator.Inherit(s.owner.Epoch)
+		r.roster.InheritMember(state)
+		r.members.Get(state.Record.ID).negotiator.Inherit(s.owner.Epoch)
 	}
-	r.inheritDataStatus(status)
 	n.handleSurge()
 	r.sendCommand(mediaplane.PromoteRoom{Room: s.key})
 	r.updateBeaconProof()
@@ -74,7 +74,7 @@ func (s *standbyRoom) promote(isPlanned bool) {
 
 // claimHeader commits a takeover, and repeats until the store answers. A grant that the header
 // has dropped never claims, so the header names every node that can become the room's writer.
-func (r *room) claimHeader() {
+func (r *ownedRoom) claimHeader() {
 	n, grant := r.node, r.node.newGrant(r.key.Epoch)
 	retry := func(err error) {
 		r.logger.Debug("claim failed", "error", err)

@@ -1,4 +1,4 @@
-package control
+package room
 
 import (
 	"slices"
@@ -25,12 +25,12 @@ type unreliableData struct {
 }
 
 // relayUnreliable sends message to its connected recipients.
-func (r *room) relayUnreliable(message protocol.Data) {
-	state, now := &r.data.unreliable, r.node.loop.Now()
+func (r *Room) relayUnreliable(message protocol.Data) {
+	state, now := &r.data.unreliable, r.loop.Now()
 	if state.idleTime.Sub(now) > unreliableBurst {
 		return
 	}
-	var recipients []*member
+	var recipients []*Member
 	if len(message.To) == 0 {
 		recipients = r.members.ListValues()
 	}
@@ -39,13 +39,13 @@ func (r *room) relayUnreliable(message protocol.Data) {
 	}
 	state.idleTime = max(state.idleTime, now).Add(time.Duration(len(recipients)) * time.Second / maxUnreliableRate)
 	state.relayedBytes += datalog.GetSize(&message)
-	recipients = slices.DeleteFunc(recipients, func(m *member) bool { return m == nil || m.state.Record.ID == message.From })
+	recipients = slices.DeleteFunc(recipients, func(m *Member) bool { return m == nil || m.state.Record.ID == message.From })
 	message.Sequence, message.FirstPending = 0, 0
 	gatewaylink.SendUnreliable(listConnections(recipients), &message)
 }
 
 // getRelayedBytes returns the size of all messages that this owner has released to its clients.
-func (r *room) getRelayedBytes() int {
+func (r *Room) getRelayedBytes() int {
 	if r.data.log == nil {
 		return r.data.unreliable.relayedBytes
 	}

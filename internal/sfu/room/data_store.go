@@ -1,4 +1,4 @@
-package control
+package room
 
 import (
 	"slices"
@@ -17,21 +17,21 @@ const budgetPollInterval = 10 * time.Millisecond
 
 // nodeData is the state for data messages that a node's rooms share.
 type nodeData struct {
-	node   *Node
+	loop   *eventloop.Loop
 	budget *datalog.Budget
 	// waiting holds the rooms that need a write, in the order of their turns.
-	waiting []*room
+	waiting []*Room
 	timer   *eventloop.Timer
 }
 
-func newNodeData(n *Node) *nodeData {
-	d := &nodeData{node: n, budget: datalog.NewBudget(n.loop.Now(), n.config.DataRates)}
-	d.timer = n.loop.NewTimer(d.startWrites)
+func newNodeData(loop *eventloop.Loop, rates datalog.Rates) *nodeData {
+	d := &nodeData{loop: loop, budget: datalog.NewBudget(loop.Now(), rates)}
+	d.timer = loop.NewTimer(d.startWrites)
 	return d
 }
 
 func (d *nodeData) getBudget() *datalog.Budget {
-	d.budget.Advance(d.node.loop.Now())
+	d.budget.Advance(d.loop.Now())
 	return d.budget
 }
 
@@ -52,31 +52,31 @@ type dataWrite struct {
 }
 
 // openDataLog follows the claim, which has replaced previous.
-func (r *room) openDataLog(previous roster.Header) {
-	r.data.log = datalog.Open(r.writer.GetHeader(), r.data.inheritedStatus, r.node.payloads.GetCache(r.key.Name))
-	r.standbys.SetEarlierHolders(previous.ListHolders())
+func (r *Room) openDataLog(previous roster.Header) {
+	r.data.log = datalog.Open(r.writer.GetHeader(), r.data.inheritedStatus, r.service.config.GetPayloadCache(r.name))
+	r.holders.SetEarlierHolders(previous.ListHolders())
 	r.writer.Messages = r
 	page := r.writer.FirstMessagePage
 	r.writer.FirstMessagePage = nil
 	r.handleDataPage(page)
 }
 
-func (r *room) handleDataPage(page []store.Entry) {
-	if err := r.data.log.HandlePage(r.node.loop.Now(), page); err != nil {
+func (r *Room) handleDataPage(page []store.Entry) {
+	if err := r.data.log.HandlePage(r.loop.Now(), page); err != nil {
 		r.logger.Error("stored data messages are undecodable, and count as lost", "error", err)
 	}
 	if !r.data.log.IsLoaded() {
 		r.readDataPage()
 		return
 	}
-	r.standbys.RequestPayloads()
+	r.holders.RequestPayloads()
 	for _, m := range r.members.ListValues() {
 		if m.attachment != nil {
 			m.attachment.startReading()
 		}
 	}
 	// The roster's catch-up runs first, and puts each member's messages before its leave.
-	r.node.loop.RunAfter(0, func() {
+	r.loop.RunAfter(0, func() {
 		if !r.isClosed {
 			r.sendCommittedData()
 			r.runDeferredData()
@@ -85,7 +85,7 @@ func (r *room) handleDataPage(page []store.Entry) {
 	})
 }
 
-func (r *room) readDataPage() {
+func (r *Room) readDataPage() {
 	if r.isClosed {
 		return
 	}
@@ -93,41 +93,48 @@ func (r *room) readDataPage() {
 		switch {
 		case r.isClosed:
 		case err != nil:
-			r.node.loop.RunAfter(roster.RetryInterval, r.readDataPage)
+			r.loop.RunAfter(roster.RetryInterval, r.readDataPage)
 		default:
 			r.handleDataPage(page)
 		}
 	})
 }
 
-// rewriteDataLog stores the room's messages again, after a loss of the store.
-func (r *room) rewriteDataLog() {
+// RewriteDataLog stores the room's messages again, after a loss of the store.
+func (r *Room) RewriteDataLog() {
 	if r.data.log != nil {
 		r.data.log.Rewrite()
 		r.requestDataWrite()
 	}
 }
 
-// deleteData makes the next write delete the messages of a room that has no member.
-func (r *room) deleteData() { r.data.log.Discard() }
+// HandlePayloadAck takes the news that a holder has acknowledged more payloads.
+func (r *Room) HandlePayloadAck() {
+	if r.data.write.isWaiting {
+		r.service.data.timer.SetNoLaterThan(r.loop.Now())
+	}
+}
+
+// HandleFetchedPayloads takes the news that payloads of earlier owners have arrived.
+func (r *Room) HandleFetchedPayloads() { r.loop.RunAfter(0, r.sendCommittedData) }
 
 // requestDataWrite gives the room a turn in the budget, if its log needs one.
-func (r *room) requestDataWrite() {
-	d, write, log := r.node.data, &r.data.write, r.data.log
+func (r *Room) requestDataWrite() {
+	d, write, log := r.service.data, &r.data.write, r.data.log
 	if waitingBytes := log.GetUnstoredBytes(); d.getBudget().GetInlineBytes(waitingBytes)+write.reservedBytes < waitingBytes {
 		log.OfferPending()
-		r.standbys.ScheduleCopies()
+		r.holders.ScheduleCopies()
 	}
-	if !write.isWaiting && !write.isStaged && log.NeedsWrite(r.node.loop.Now()) {
+	if !write.isWaiting && !write.isStaged && log.NeedsWrite(r.loop.Now()) {
 		write.isWaiting, d.waiting = true, append(d.waiting, r)
-		d.timer.SetNoLaterThan(r.node.loop.Now())
+		d.timer.SetNoLaterThan(r.loop.Now())
 	}
 }
 
 // startWrites stages a transaction for each waiting room that the budget allows. The others keep their turns.
 func (d *nodeData) startWrites() {
-	now, budget := d.node.loop.Now(), d.getBudget()
-	var remaining []*room
+	now, budget := d.loop.Now(), d.getBudget()
+	var remaining []*Room
 	for _, r := range d.waiting {
 		write, log := &r.data.write, r.data.log
 		if r.isClosed || !log.NeedsWrite(now) {
@@ -151,15 +158,15 @@ func (d *nodeData) startWrites() {
 }
 
 // getDataLimits lets an entry reference only what every holder of the staged header has acknowledged.
-func (r *room) getDataLimits(inlineBytes int) datalog.Limits {
-	standbys, copiedIndex := r.standbys.GetHolders()
-	holders := append([]roster.Grant{r.node.newGrant(r.key.Epoch)}, standbys...)
+func (r *Room) getDataLimits(inlineBytes int) datalog.Limits {
+	standbys, copiedIndex := r.holders.GetHolders()
+	holders := append([]roster.Grant{r.getGrant()}, standbys...)
 	return datalog.Limits{InlineBytes: inlineBytes, Holders: holders, CopiedIndex: copiedIndex}
 }
 
 // TakeMessageWrite implements roster.MessageSource. Messages accompany any transaction without an entry of the budget.
-func (r *room) TakeMessageWrite() *roster.MessageWrite {
-	budget, write, log := r.node.data.getBudget(), &r.data.write, r.data.log
+func (r *Room) TakeMessageWrite() *roster.MessageWrite {
+	budget, write, log := r.service.data.getBudget(), &r.data.write, r.data.log
 	hasChanges := r.writer.Staged.GetVersion() > r.writer.Committed.GetVersion()
 	budget.TakeBytes(-write.reservedBytes)
 	maxBytes := datalog.MaxEntryBytes
@@ -169,7 +176,7 @@ func (r *room) TakeMessageWrite() *roster.MessageWrite {
 	}
 	limits := r.getDataLimits(min(max(write.reservedBytes, budget.GetInlineBytes(log.GetUnstoredBytes())), maxBytes))
 	write.isStaged, write.reservedBytes = false, 0
-	built := log.BuildWrite(r.node.loop.Now(), limits, func(id protocol.MemberID) bool { return r.members.Get(id) != nil })
+	built := log.BuildWrite(r.loop.Now(), limits, func(id protocol.MemberID) bool { return r.members.Get(id) != nil })
 	if built == nil {
 		if !r.isClosed {
 			r.requestDataWrite()
@@ -183,18 +190,18 @@ func (r *room) TakeMessageWrite() *roster.MessageWrite {
 }
 
 // HandleMessageCommit implements roster.MessageSource.
-func (r *room) HandleMessageCommit() {
+func (r *Room) HandleMessageCommit() {
 	data, isFirst := &r.data, r.data.log.GetCommittedIndex() == 0
-	hasEarlierCopies := data.log.HandleCommit(r.node.loop.Now())
+	hasEarlierCopies := data.log.HandleCommit(r.loop.Now())
 	if r.isClosed {
 		return
 	}
 	if hasEarlierCopies {
-		r.standbys.RestartCopies()
+		r.holders.RestartCopies()
 	}
 	if isFirst {
 		// A copy of the header that shows no message would hide their loss with the store.
-		r.node.loop.RunAfter(0, r.standbys.SendChanges)
+		r.loop.RunAfter(0, r.holders.SendChanges)
 	}
 	r.sendCommittedData()
 	count := 0

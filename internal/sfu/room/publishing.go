@@ -1,4 +1,4 @@
-package control
+package room
 
 import (
 	"time"
@@ -10,7 +10,7 @@ import (
 // client. It exceeds the 3 s of silence after which a client resumes. A longer one refuses more genuine unmutes.
 const muteDeliveryTimeout = 5 * time.Second
 
-func (m *member) handleUpdate(update protocol.Update) {
+func (m *Member) handleUpdate(update protocol.Update) {
 	if !m.state.Record.Rights.CanPublish && update.Publishing != (protocol.Publishing{}) {
 		m.sendError(protocol.ErrorForbidden, "the token does not have the publish right")
 		return
@@ -21,8 +21,8 @@ func (m *member) handleUpdate(update protocol.Update) {
 			update.RequestVersions = m.estimateRequestVersions(update)
 		}
 		m.state.LatestUpdate = update
-		m.markChanged(true)
-		m.negotiator.UpdateWorker()
+		m.MarkChanged(true)
+		m.media.Update()
 	}
 	r, latest := m.room, m.state.LatestUpdate
 	stage := func() {
@@ -34,7 +34,7 @@ func (m *member) handleUpdate(update protocol.Update) {
 			r.writer.StageUpdate(record)
 		}
 		r.writer.RunAfterCommit(func() {
-			m.send(protocol.ServerMessage{Ack: &protocol.Ack{UpdateSequence: update.Sequence, RosterVersion: r.rosterVersion}})
+			m.Send(protocol.ServerMessage{Ack: &protocol.Ack{UpdateSequence: update.Sequence, RosterVersion: r.rosterVersion}})
 			if isEstimated {
 				m.repeatMute(update.Sequence)
 			}
@@ -45,10 +45,10 @@ func (m *member) handleUpdate(update protocol.Update) {
 
 // estimateRequestVersions dates the requests in an update that has no RequestVersions. While the client may
 // not know of a mute, the update overrides it only if the client can have had no other reason to send it.
-func (m *member) estimateRequestVersions(update protocol.Update) *protocol.SourceVersions {
+func (m *Member) estimateRequestVersions(update protocol.Update) *protocol.SourceVersions {
 	record := m.state.GetEffectiveRecord()
 	isMuteDelivered := record.UpdateSequence == m.state.Record.UpdateSequence &&
-		m.room.node.loop.Now().Sub(m.recordSendTime) >= muteDeliveryTimeout
+		m.room.loop.Now().Sub(m.recordSendTime) >= muteDeliveryTimeout
 	hasOtherChange := update.Publishing != record.GetRequestedSources() || update.Sequence > record.UpdateSequence+1
 	requested := update.Publishing
 	if hasOtherChange && !isMuteDelivered {
@@ -61,7 +61,7 @@ func (m *member) estimateRequestVersions(update protocol.Update) *protocol.Sourc
 
 // repeatMute commits the record again if a mute has overridden the update with the given sequence. A
 // client that sends no RequestVersions recognizes a mute only in a change that follows its Ack.
-func (m *member) repeatMute(sequence uint32) {
+func (m *Member) repeatMute(sequence uint32) {
 	writer := m.room.writer
 	staged := writer.Staged.GetMember(m.state.Record.ID)
 	if staged != nil && staged.UpdateSequence == sequence && staged.WithheldSources != (protocol.Publishing{}) {

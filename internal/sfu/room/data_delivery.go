@@ -1,4 +1,4 @@
-package control
+package room
 
 import (
 	"slices"
@@ -10,7 +10,7 @@ import (
 )
 
 // startData sets the positions from which the member's new attachment sends and receives.
-func (m *member) startData() {
+func (m *Member) startData() {
 	a, sender := m.attachment, &m.sender
 	sender.gapTime = 0
 	sender.isRestarted = sender.minAttempt != 0 && a.Request.Attempt >= sender.minAttempt && !a.Request.IsReattachment
@@ -41,7 +41,7 @@ func (a *attachment) startReading() {
 	})
 }
 
-func (r *room) sendCommittedData() {
+func (r *Room) sendCommittedData() {
 	gatewaylink.SendCommittedData(listConnections(r.members.ListValues())...)
 }
 

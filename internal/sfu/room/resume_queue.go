@@ -1,4 +1,4 @@
-package control
+package room
 
 import (
 	"sync"
@@ -15,16 +15,16 @@ const (
 
 // resumeQueue gives the node's rooms turns to commit their resumes.
 type resumeQueue struct {
-	rooms       []*room
+	rooms       []*Room
 	commitCount int
 }
 
 // enqueue adds r, if it has uncommitted resumes and is not queued.
-func (q *resumeQueue) enqueue(r *room) {
+func (q *resumeQueue) enqueue(r *Room) {
 	if !r.resumes.isQueued && r.hasUncommittedResumes() {
 		r.resumes.isQueued, q.rooms = true, append(q.rooms, r)
 		// The input of one loop iteration shares a transaction.
-		r.node.loop.RunAfter(0, q.startCommits)
+		r.loop.RunAfter(0, q.startCommits)
 	}
 }
 
@@ -38,13 +38,13 @@ func (q *resumeQueue) startCommits() {
 	}
 }
 
-func (q *resumeQueue) startCommit(r *room) {
+func (q *resumeQueue) startCommit(r *Room) {
 	q.commitCount++
 	endTurn := sync.OnceFunc(func() {
 		q.commitCount--
 		q.startCommits()
 	})
-	timer := r.node.loop.RunAfter(resumeCommitTimeout, endTurn)
+	timer := r.loop.RunAfter(resumeCommitTimeout, endTurn)
 	r.commitResumes(func() {
 		timer.Stop()
 		r.resumes.isQueued = false

@@ -1,4 +1,4 @@
-package control
+package room
 
 import (
 	"cmp"
@@ -15,7 +15,7 @@ const identityBurstUnits = 2 * wire.BurstUnits
 // chargeUnits applies the rate limit to an identity, across its connections and joins. It refuses a if that is exceeded.
 func (a *attachment) chargeUnits(identity string, units int) (isAccepted bool) {
 	limiter := a.room.rateLimiters[identity]
-	refusal := limiter.ChargeUnits(a.room.node.loop.Now(), units, identityBurstUnits)
+	refusal := limiter.ChargeUnits(a.room.loop.Now(), units, identityBurstUnits)
 	if refusal != nil {
 		a.Refuse(refusal)
 		return false
@@ -45,7 +45,7 @@ func (a *attachment) cancelJoin() {
 }
 
 // commitCancellation calls done with nil once no attempt of the join with identity and requestID has a member, or can add one.
-func (r *room) commitCancellation(identity, requestID string, done func(*protocol.Error)) {
+func (r *Room) commitCancellation(identity, requestID string, done func(*protocol.Error)) {
 	if cancelled := r.members.Get(r.writer.Staged.FindRequest(identity, requestID)); cancelled != nil {
 		cancelled.markLeaving()
 	}
@@ -57,11 +57,11 @@ func (r *room) commitCancellation(identity, requestID string, done func(*protoco
 	}
 	// The write also proves that no later owner has admitted the join.
 	r.writer.StageHeader()
-	r.standbys.RunAfterReplicatedCommit(func() { done(nil) })
+	r.holders.RunAfterReplicatedCommit(func() { done(nil) })
 }
 
 // admitJoin reports whether a new join may be staged. Otherwise it has refused a, or has asked its gateway.
-func (r *room) admitJoin(a *attachment) bool {
+func (r *Room) admitJoin(a *attachment) bool {
 	request := &a.Request.Member
 	if r.writer.IsJoinCancelled(request.Identity, request.RequestID) {
 		r.writer.RunAfterCommit(func() { a.Refuse(wire.NewCancelledError()) })
@@ -72,7 +72,7 @@ func (r *room) admitJoin(a *attachment) bool {
 		r.writer.RunAfterCommit(func() { a.Refuse(&protocol.Error{Code: protocol.ErrorInvalidToken, Message: message}) })
 		return false
 	}
-	if refusal := r.node.store.GetOpenRecord().CheckToken(request.Token); refusal != nil {
+	if refusal := r.service.config.GetGeneration().CheckToken(request.Token); refusal != nil {
 		a.Refuse(refusal)
 		return false
 	}
@@ -90,12 +90,12 @@ func (r *room) admitJoin(a *attachment) bool {
 	if id != 0 && id != a.replacedID {
 		replacement := wire.Replacement{MemberID: id}
 		if replaced != nil {
-			replacement.MemberAge = r.node.loop.Now().Sub(max(replaced.joinTime, r.takeoverTime))
+			replacement.MemberAge = r.loop.Now().Sub(max(replaced.joinTime, r.takeoverTime))
 		}
 		a.SendReplacement(replacement)
 		return false
 	}
-	if refusal := r.admitMember(request.Identity); refusal != nil {
+	if refusal := r.host.AdmitMember(request.Identity); refusal != nil {
 		a.Refuse(refusal)
 		return false
 	}
@@ -103,7 +103,7 @@ func (r *room) admitJoin(a *attachment) bool {
 }
 
 // findJoin answers AdminFindJoin. Only a commit shows that no later owner has accepted the join.
-func (r *room) findJoin(request *wire.AdminRequest, reply func(wire.AdminReply)) {
+func (r *Room) findJoin(request *wire.AdminRequest, reply func(wire.AdminReply)) {
 	if r.writer.Staged.FindRequest(request.Identity, request.RequestID) != 0 {
 		reply(wire.AdminReply{})
 		return

@@ -1,8 +1,6 @@
-package control
+package room
 
-import (
-	"time"
-)
+import "time"
 
 // Once a room's log has maxUnpacedLogLength changes, it takes one update each pacedUpdateInterval. Members
 // within their own rate limits could otherwise build a log whose copies delay the node's heartbeats.
@@ -12,7 +10,7 @@ const (
 )
 
 // stageWhenDue calls stage at once, or in the member's turn. A later call replaces one that still waits.
-func (m *member) stageWhenDue(stage func()) {
+func (m *Member) stageWhenDue(stage func()) {
 	r := m.room
 	if len(r.pacedMembers) == 0 && len(r.writer.Staged.GetLog()) < maxUnpacedLogLength {
 		stage()
@@ -20,20 +18,20 @@ func (m *member) stageWhenDue(stage func()) {
 	}
 	if m.pacedUpdate == nil {
 		if r.pacedMembers = append(r.pacedMembers, m); len(r.pacedMembers) == 1 {
-			r.node.loop.RunAfter(pacedUpdateInterval, r.stageNextUpdate)
+			r.loop.RunAfter(pacedUpdateInterval, r.stageNextUpdate)
 		}
 	}
 	m.pacedUpdate = stage
 }
 
-func (r *room) stageNextUpdate() {
+func (r *Room) stageNextUpdate() {
 	if r.isClosed {
 		return
 	}
 	m := r.pacedMembers[0]
 	stage := m.pacedUpdate
 	if m.pacedUpdate, r.pacedMembers = nil, r.pacedMembers[1:]; len(r.pacedMembers) > 0 {
-		r.node.loop.RunAfter(pacedUpdateInterval, r.stageNextUpdate)
+		r.loop.RunAfter(pacedUpdateInterval, r.stageNextUpdate)
 	}
 	stage()
 }

@@ -1,4 +1,4 @@
-package control
+package room
 
 import (
 	"github.com/curvato/steadycall/internal/cluster/roster"
@@ -8,7 +8,7 @@ import (
 )
 
 // handleAttach binds a connection to its member, and commits the join first if it is new.
-func (r *room) handleAttach(a *attachment) {
+func (r *Room) handleAttach(a *attachment) {
 	if a.IsClosed() || a.isCancelled || a.member != nil {
 		return
 	}
@@ -19,14 +19,14 @@ func (r *room) handleAttach(a *attachment) {
 	}
 	if r.writer == nil && request.ID != 0 {
 		// The member joined after the last replication that reached this node.
-		r.awaitNewSession(request.ID)
-		r.handleUnreplicatedMember(request.ID)
+		r.host.HandleUnreplicatedMember(request.ID, true)
 	}
-	if request.ID == 0 && r.reservation.needsAdmission && r.writer.Staged.FindRequest(request.Identity, request.RequestID) == 0 && !r.admitFirstJoin(a) {
+	isNewJoin := request.ID == 0 && r.writer != nil && r.writer.Staged.FindRequest(request.Identity, request.RequestID) == 0
+	if isNewJoin && !r.host.AdmitRoom(a.Request.SizeHint, a.refuseIfWaiting) {
 		return
 	}
 	// A join that waits out a move lands on the new owner, instead of rejoining there.
-	if r.writer == nil || (r.move != nil || r.reservation.isPending) && request.ID == 0 {
+	if r.writer == nil || request.ID == 0 && r.host.IsDeferringJoins() {
 		r.deferred = append(r.deferred, func() { r.handleAttach(a) })
 		return
 	}
@@ -48,13 +48,13 @@ func (r *room) handleAttach(a *attachment) {
 			return
 		}
 		id, a.hasStagedJoin = r.writer.StageJoin(*request), true
-		r.updateCounts()
-		r.standbys.CheckStandbys()
+		r.host.HandleCountChange()
+		r.holders.CheckStandbys()
 	}
 	r.bindAfterCommit(a, id)
 }
 
-func (r *room) bindAfterCommit(a *attachment, id protocol.MemberID) {
+func (r *Room) bindAfterCommit(a *attachment, id protocol.MemberID) {
 	r.writer.RunAfterCommit(func() {
 		if member := r.members.Get(id); member == nil {
 			a.Refuse(r.newLeftError(&roster.Record{Member: protocol.Member{ID: id}, RequestID: a.Request.Member.RequestID}))
@@ -66,37 +66,15 @@ func (r *room) bindAfterCommit(a *attachment, id protocol.MemberID) {
 	})
 }
 
-// admitMember returns nil if the node has capacity for one more member of this room.
-func (r *room) admitMember(identity string) *protocol.Error {
-	n := r.node
-	if r.reservation.refusal != nil {
-		return r.reservation.refusal
-	}
-	resources := n.getResources()
-	isReserved := r.participantCount < r.reservedCount && n.participantCount < resources.MaxParticipants
-	if isReserved || r.writer.Staged.FindIdentity(identity) != 0 {
-		return nil
-	}
-	// The growth of this room alone does not indicate a surge at the peers.
-	load := n.getLoad()
-	load.InheritedCount -= n.estimateUnreplicatedShare(0) - n.estimateUnreplicatedShare(r.reservedCount-r.replicatedCount)
-	refusal := resources.GetMemberCapacity().Admit(load, 1)
-	if refusal != nil {
-		n.refusalCount++
-		r.moveIfOutgrown()
-	}
-	return refusal
-}
-
 // findLeave returns the leave of the member with the ID and RequestID of record, or nil.
-func (r *room) findLeave(record *roster.Record) *roster.Change {
+func (r *Room) findLeave(record *roster.Record) *roster.Change {
 	if leave := r.writer.Committed.FindLeave(record.ID); leave != nil && leave.Record.RequestID == record.RequestID {
 		return leave
 	}
 	return nil
 }
 
-func (r *room) newLeftError(record *roster.Record) *protocol.Error {
+func (r *Room) newLeftError(record *roster.Record) *protocol.Error {
 	if leave := r.findLeave(record); leave != nil {
 		err := protocol.NewLeftError(record.ID, leave.Reason)
 		err.RosterVersion = leave.Version
@@ -111,27 +89,27 @@ func (r *room) newLeftError(record *roster.Record) *protocol.Error {
 }
 
 // bindAttachment makes a the member's connection, and brings the client up to date.
-func (m *member) bindAttachment(a *attachment) {
+func (m *Member) bindAttachment(a *attachment) {
 	r, request := m.room, a.Request
 	if request.Attempt < m.state.Attempt {
 		a.Refuse(newStaleAttemptError(request.Attempt, m.state.Attempt))
 		return
 	}
 	m.recordPresence()
-	isReturning := m.hasQuit() && m.getSession() != nil && !m.getSession().HasInput()
+	hadQuit := m.state.HasQuit()
 	m.setConnectionClosed(false)
-	if isReturning {
-		r.awaitNewSession(m.state.Record.ID)
+	if hadQuit {
+		m.media.HandleReturn()
 	}
 	if m.attachment != nil {
 		m.attachment.Refuse(newStaleAttemptError(m.state.Attempt, request.Attempt))
 	}
-	m.recordSendTime = r.node.loop.Now()
+	m.recordSendTime = r.loop.Now()
 	m.attachment, a.member, a.rosterVersion = a, m, request.Cursor.RosterVersion
 	a.Bind(&m.state.Record)
 	if m.state.Attempt != request.Attempt || m.state.GatewayAddress != a.GetGatewayAddress() {
 		m.state.Attempt, m.state.GatewayAddress = request.Attempt, a.GetGatewayAddress()
-		m.markChanged(true)
+		m.MarkChanged(true)
 	}
 	m.startData()
 	if request.Member.ID == 0 {
@@ -141,17 +119,14 @@ func (m *member) bindAttachment(a *attachment) {
 		a.sendJoined(m.newJoined(), nil)
 		m.sendMissingChanges()
 	}
-	m.resumeSession(request)
-	if r.speakers.reported != nil {
-		m.send(protocol.ServerMessage{Speakers: r.speakers.reported})
-	}
+	m.media.HandleAttach(request)
 	gatewaylink.SendCommittedData(a.Connection)
 }
 
-func (m *member) newJoined() protocol.Joined {
+func (m *Member) newJoined() protocol.Joined {
 	r, a, record := m.room, m.attachment, &m.state.Record
 	return protocol.Joined{
-		Room: r.key.Name, MemberID: record.ID, Rights: record.Rights, Generation: r.node.store.GetOpenRecord().ID,
+		Room: r.name, MemberID: record.ID, Rights: record.Rights, Generation: r.service.config.GetGeneration().ID,
 		RosterVersion: max(r.rosterVersion, a.rosterVersion), IsProvisional: !a.isConfirmed,
 	}
 }

@@ -1,4 +1,4 @@
-package control
+package room
 
 import (
 	"slices"
@@ -10,45 +10,41 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-// installWriter reconciles the room with its committed roster, and runs what waited for that.
-func (r *room) installWriter(previous roster.Header, writer *roster.Writer) {
-	writer.Clock = r.node.clock
-	r.writer, r.rosterVersion, r.loadedVersion = writer, writer.Committed.GetVersion(), writer.Committed.GetVersion()
-	writer.HandleCommit, writer.HandleFenced, writer.HandleLoss = r.handleCommit, r.yieldOwnership, r.reportLoss
+// SetWriter takes the writer of a committed claim. The caller then calls LoadRoster.
+func (r *Room) SetWriter(writer *roster.Writer) {
+	config, version := &r.service.config, writer.Committed.GetVersion()
+	writer.Clock, writer.HandleCommit = config.Clock, r.handleCommit
+	r.writer, r.rosterVersion, r.loadedVersion = writer, version, version
 	r.outbox.Open(outbox.Config{
-		Loop: r.node.loop, Logger: r.logger, Room: r.key.Name, GetRunningTime: r.node.monitor.GetRunningTime,
-		GetGeneration: func() string { return r.node.store.GetOpenRecord().ID },
-		PostEvent:     r.node.config.PostRoomEvent, Counters: &r.node.eventCounters,
+		Loop: r.loop, Logger: r.logger, Room: r.name, GetRunningTime: config.GetRunningTime,
+		GetGeneration: func() string { return config.GetGeneration().ID },
+		PostEvent:     config.PostEvent, Counters: &r.service.eventCounters,
 	}, writer)
 	r.loadEnforcement()
-	for _, superseded := range previous.ListHolders() {
-		if superseded.Epoch == r.key.Epoch || r.node.getStandbyLink(r.key.Name, superseded.Epoch) != nil {
-			continue
-		}
-		if superseded.Address != r.node.self.Address {
-			r.sendLocation(superseded.Address)
-		}
-	}
-	r.announceClaim(previous.Owner)
-	for _, record := range writer.Committed.ListRecords() {
+}
+
+// LoadRoster reconciles the room with its committed roster, and runs what waited for that.
+// previous is the header before the claim.
+func (r *Room) LoadRoster(previous roster.Header) {
+	for _, record := range r.writer.Committed.ListRecords() {
 		r.putMember(record)
 		r.members.Get(record.ID).loadAttempts()
 	}
 	r.openDataLog(previous)
 	for _, member := range r.members.ListValues() {
 		member.sendMissingChanges()
-		if writer.Committed.GetMember(member.state.Record.ID) == nil {
+		if r.writer.Committed.GetMember(member.state.Record.ID) == nil {
 			member.remove()
 		}
 	}
-	r.updateCounts()
+	r.host.HandleCountChange()
 	r.continueResumes()
-	r.runDeferred()
-	r.standbys.CheckStandbys()
+	r.RunDeferred()
+	r.holders.CheckStandbys()
 }
 
 // runAfterLoad calls callback once the roster can be written.
-func (r *room) runAfterLoad(callback func()) {
+func (r *Room) runAfterLoad(callback func()) {
 	if r.writer == nil {
 		// The end of a move also runs the deferred callbacks, and may precede the claim.
 		r.deferred = append(r.deferred, func() { r.runAfterLoad(callback) })
@@ -57,7 +53,8 @@ func (r *room) runAfterLoad(callback func()) {
 	callback()
 }
 
-func (r *room) runDeferred() {
+// RunDeferred repeats the requests that have waited for the claim, or for Host.IsDeferringJoins.
+func (r *Room) RunDeferred() {
 	deferred := r.deferred
 	r.deferred = nil
 	for _, callback := range deferred {
@@ -65,7 +62,7 @@ func (r *room) runDeferred() {
 	}
 }
 
-func (r *room) handleCommit(changes []roster.Change) {
+func (r *Room) handleCommit(changes []roster.Change) {
 	r.rosterVersion = changes[len(changes)-1].Version
 	r.outbox.AddChanges(changes)
 	members := r.members.ListValues()
@@ -74,7 +71,7 @@ func (r *room) handleCommit(changes []roster.Change) {
 		members = members[r.members.CountKeysUpTo(protocol.MemberID(r.endVersion)):]
 	}
 	message := protocol.ServerMessage{Roster: &protocol.RosterChanges{Changes: roster.ToProtocol(changes)}}
-	members = slices.DeleteFunc(members, func(m *member) bool { return m.attachment != nil && m.attachment.awaitsReplay })
+	members = slices.DeleteFunc(members, func(m *Member) bool { return m.attachment != nil && m.attachment.awaitsReplay })
 	gatewaylink.Broadcast(listConnections(members), message, wire.Cursor{RosterVersion: r.rosterVersion})
 	for index := range changes {
 		if change := &changes[index]; change.Kind == protocol.ChangeLeave {
@@ -88,5 +85,5 @@ func (r *room) handleCommit(changes []roster.Change) {
 			r.putMember(&change.Record)
 		}
 	}
-	r.updateCounts()
+	r.host.HandleCountChange()
 }

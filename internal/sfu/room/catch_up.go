@@ -1,4 +1,4 @@
-package control
+package room
 
 import (
 	"cmp"
@@ -26,21 +26,21 @@ type encodedRoster struct {
 	changes map[uint64][]byte
 }
 
-func (n *Node) newSnapshot(members []protocol.Member) *wire.Snapshot {
-	n.snapshotCount++
-	return &wire.Snapshot{ID: n.self.Incarnation + n.snapshotCount, Members: protocol.EncodeMembers(members)}
+func (s *Service) newSnapshot(members []protocol.Member) *wire.Snapshot {
+	s.snapshotCount++
+	return &wire.Snapshot{ID: s.config.NewGrant(0).Incarnation + s.snapshotCount, Members: protocol.EncodeMembers(members)}
 }
 
-func (r *room) encodeSnapshot() *wire.Snapshot {
+func (r *Room) encodeSnapshot() *wire.Snapshot {
 	cache := &r.encodedRoster
 	if cache.snapshot == nil || cache.snapshotVersion != r.rosterVersion {
-		cache.snapshot, cache.snapshotVersion = r.node.newSnapshot(r.writer.Committed.ListMembers()), r.rosterVersion
+		cache.snapshot, cache.snapshotVersion = r.service.newSnapshot(r.writer.Committed.ListMembers()), r.rosterVersion
 	}
 	return cache.snapshot
 }
 
 // encodeChanges returns the text of a roster message.
-func (r *room) encodeChanges(changes []roster.Change) []byte {
+func (r *Room) encodeChanges(changes []roster.Change) []byte {
 	cache, encoded := &r.encodedRoster, make([][]byte, len(changes))
 	if cache.changes == nil {
 		cache.changes = map[uint64][]byte{}
@@ -56,7 +56,7 @@ func (r *room) encodeChanges(changes []roster.Change) []byte {
 }
 
 // sendSnapshot sends a Joined with the loaded roster.
-func (m *member) sendSnapshot() {
+func (m *Member) sendSnapshot() {
 	r, a, joined := m.room, m.attachment, m.newJoined()
 	joined.IsReset = m.hasOtherHistory(a.rosterVersion)
 	joined.RosterVersion, a.rosterVersion = r.rosterVersion, r.rosterVersion
@@ -64,7 +64,7 @@ func (m *member) sendSnapshot() {
 }
 
 // sendSnapshotIfBehind sends the whole roster if the log does not lead from the client's version to the room's, or costs more.
-func (m *member) sendSnapshotIfBehind() (isSent bool) {
+func (m *Member) sendSnapshotIfBehind() (isSent bool) {
 	if m.room.writer == nil {
 		return false
 	}
@@ -79,25 +79,25 @@ func (m *member) sendSnapshotIfBehind() (isSent bool) {
 }
 
 // clearMaxRosterVersion records that the client has this owner's history.
-func (m *member) clearMaxRosterVersion() {
+func (m *Member) clearMaxRosterVersion() {
 	if m.state.MaxRosterVersion != 0 {
 		m.state.MaxRosterVersion = 0
-		m.markChanged(true)
+		m.MarkChanged(true)
 	}
 }
 
 // hasOtherHistory reports whether a client at rosterVersion has seen changes that the loaded roster lacks.
-func (m *member) hasOtherHistory(rosterVersion uint64) bool {
+func (m *Member) hasOtherHistory(rosterVersion uint64) bool {
 	r := m.room
 	return r.writer != nil &&
 		(rosterVersion > cmp.Or(m.state.MaxRosterVersion, r.rosterVersion) || r.writer.GetHeader().LostVersions.ContainsExclusive(rosterVersion))
 }
 
 // sendMissingChanges sends the committed changes after the attachment's version, at once or in its turn.
-func (m *member) sendMissingChanges() {
+func (m *Member) sendMissingChanges() {
 	a, r := m.attachment, m.room
 	if a != nil && r.writer != nil && !m.sendSnapshotIfBehind() && a.rosterVersion < r.rosterVersion && !a.awaitsReplay {
-		r.node.replays.enqueue(a)
+		r.service.replays.enqueue(a)
 	}
 }
 
@@ -114,8 +114,16 @@ func (a *attachment) sendChanges(changes []roster.Change) {
 		a.rosterVersion = chunk[len(chunk)-1].Version
 		if message := (protocol.ServerMessage{Roster: &protocol.RosterChanges{}}); a.MayReceive(&message) {
 			payload := a.room.encodeChanges(chunk)
-			a.room.node.replays.chargeBytes(len(payload))
+			a.room.service.replays.chargeBytes(len(payload))
 			a.SendDelivery(&wire.Delivery{Payload: payload, Cursor: wire.Cursor{RosterVersion: a.rosterVersion}})
 		}
 	}
+}
+
+// encodeVisibleMembers returns the member's snapshot of the loaded roster.
+func (m *Member) encodeVisibleMembers() *wire.Snapshot {
+	if record := &m.state.Record; !record.Rights.HasAny() {
+		return m.room.service.newSnapshot([]protocol.Member{record.Member})
+	}
+	return m.room.encodeSnapshot()
 }

@@ -1,4 +1,4 @@
-package control
+package room
 
 import (
 	"fmt"
@@ -37,11 +37,11 @@ type roomResumes struct {
 
 type waitingResume struct {
 	attachment *attachment
-	member     *member
+	member     *Member
 }
 
 // handleResume takes a resume, a repeated join or a reattachment for the member.
-func (m *member) handleResume(a *attachment) {
+func (m *Member) handleResume(a *attachment) {
 	r := m.room
 	if refusal := m.checkAttempt(a.Request); refusal != nil {
 		a.Refuse(refusal)
@@ -56,19 +56,19 @@ func (m *member) handleResume(a *attachment) {
 		return
 	}
 	r.resumes.waiting = append(r.resumes.waiting, waitingResume{a, m})
-	r.node.resumeQueue.enqueue(r)
+	r.service.resumeQueue.enqueue(r)
 	switch {
 	case a.Request.Member.ID == 0:
 		// A client without a resume token has no media session either.
 	case m.needsSignallingNow(a.Request):
 		m.bindProvisionally(a)
 	default:
-		r.node.loop.RunAfter(provisionalDelay, func() { m.bindProvisionally(a) })
+		r.loop.RunAfter(provisionalDelay, func() { m.bindProvisionally(a) })
 	}
 }
 
 // checkAttempt returns the refusal of a request whose attempt or resume token is superseded, or nil.
-func (m *member) checkAttempt(request *wire.Attach) *protocol.Error {
+func (m *Member) checkAttempt(request *wire.Attach) *protocol.Error {
 	switch {
 	case request.Attempt < m.state.Attempt:
 		return newStaleAttemptError(request.Attempt, m.state.Attempt)
@@ -82,7 +82,7 @@ func (m *member) checkAttempt(request *wire.Attach) *protocol.Error {
 	}
 }
 
-func (m *member) isTokenVoid(request *wire.Attach) bool {
+func (m *Member) isTokenVoid(request *wire.Attach) bool {
 	return request.Member.ID != 0 && request.TokenAttempt < m.state.MinTokenAttempt
 }
 
@@ -92,39 +92,43 @@ func newStaleAttemptError(attempt, latestAttempt uint32) *protocol.Error {
 	}
 }
 
-func (m *member) isConfirmedByClaim(request *wire.Attach) bool {
+func (m *Member) isConfirmedByClaim(request *wire.Attach) bool {
 	r := m.room
-	return request.WasConfirmed && r.writer != nil && r.node.loop.Now().Sub(r.resumes.claimTime) < claimReusePeriod &&
+	return request.WasConfirmed && r.writer != nil && r.loop.Now().Sub(r.resumes.claimTime) < claimReusePeriod &&
 		r.writer.GetAttempts(m.state.Record.ID).Latest == request.Attempt
 }
 
 // needsSignallingNow reports whether provisionalDelay could delay the client's media, or would pass in vain.
-func (m *member) needsSignallingNow(request *wire.Attach) bool {
-	s := m.getSession()
-	isSessionSettled := s != nil && m.state.Session.ID == request.SessionID && !s.IsInherited() && !s.HasPendingOffer()
-	isSessionWorking := isSessionSettled && !request.IsMediaSilent && !request.IsSessionLost
-	return request.SessionID != 0 && !isSessionWorking || request.IsReattachment || m.room.node.storePath.isFailing()
+func (m *Member) needsSignallingNow(request *wire.Attach) bool {
+	isSessionWorking := m.media.IsSettled(request.SessionID) && !request.IsMediaSilent && !request.IsSessionLost
+	return request.SessionID != 0 && !isSessionWorking || request.IsReattachment || m.room.service.config.IsStoreFailing()
 }
 
 // bindProvisionally answers a that still awaits its commit. A client that has seen a later owner gets no provisional
 // Joined, since a new session would take it out of the call, and only a commit can justify a reset of its roster.
-func (m *member) bindProvisionally(a *attachment) {
+func (m *Member) bindProvisionally(a *attachment) {
 	r, request := m.room, a.Request
-	hasLaterSession := request.SessionID > r.lastSerial && !request.IsMediaSilent && !request.IsSessionLost
+	hasLaterSession := m.media.IsOfLaterOwner(request.SessionID) && !request.IsMediaSilent && !request.IsSessionLost
 	switch {
 	case a.IsClosed() || a.member != nil || r.members.Get(m.state.Record.ID) != m:
 	case !hasLaterSession && !m.hasOtherHistory(request.Cursor.RosterVersion):
 		m.bindAttachment(a)
-	case r.node.storePath.isFailing():
-		a.Refuse(newSupersededError())
+	case r.service.config.IsStoreFailing():
+		a.Refuse(NewSupersededError())
 	default:
-		r.node.loop.RunAfter(provisionalDelay, func() { m.bindProvisionally(a) })
+		r.loop.RunAfter(provisionalDelay, func() { m.bindProvisionally(a) })
 	}
 }
 
+// NewSupersededError returns the refusal that sends a client to another gateway.
+func NewSupersededError() *protocol.Error {
+	return protocol.NewUnavailableError("the room may have moved to a node that this gateway cannot reach")
+}
+
 // confirmAttachment sends the Joined that a commit has justified.
-func (m *member) confirmAttachment(a *attachment) {
-	a.isConfirmed, m.redirection = true, redirection{}
+func (m *Member) confirmAttachment(a *attachment) {
+	a.isConfirmed = true
+	m.media.HandleConfirmation()
 	if a.member == nil {
 		m.bindAttachment(a)
 		return
@@ -135,7 +139,7 @@ func (m *member) confirmAttachment(a *attachment) {
 }
 
 // commitResumes stages the first waiting resumes in one transaction, and calls done after its commit.
-func (r *room) commitResumes(done func()) {
+func (r *Room) commitResumes(done func()) {
 	r.dropClosedResumes()
 	count := min(len(r.resumes.waiting), maxResumesPerCommit)
 	batch := slices.Clone(r.resumes.waiting[:count])
@@ -155,7 +159,7 @@ func (r *room) commitResumes(done func()) {
 }
 
 // answerResume follows a commit whose transaction has started after the arrival of resume.
-func (r *room) answerResume(resume waitingResume) {
+func (r *Room) answerResume(resume waitingResume) {
 	a, m, id := resume.attachment, resume.member, resume.member.state.Record.ID
 	switch {
 	case a.IsClosed() || a.isCancelled:
@@ -169,16 +173,16 @@ func (r *room) answerResume(resume waitingResume) {
 	}
 }
 
-func (r *room) dropClosedResumes() {
+func (r *Room) dropClosedResumes() {
 	r.resumes.waiting = slices.DeleteFunc(r.resumes.waiting, func(resume waitingResume) bool { return resume.attachment.IsClosed() })
 }
 
-func (r *room) hasUncommittedResumes() bool {
+func (r *Room) hasUncommittedResumes() bool {
 	return r.writer != nil && !r.isClosed && (len(r.resumes.waiting) > 0 || r.writer.HasStagedAttempts())
 }
 
 // loadAttempts follows the claim. It checks the provisional attachment against the stored attempts, which the replica may have lacked.
-func (m *member) loadAttempts() {
+func (m *Member) loadAttempts() {
 	writer, replicated := m.room.writer, m.state
 	stored := writer.GetAttempts(m.state.Record.ID)
 	m.state.Attempt, m.state.MinTokenAttempt = stored.Latest, max(stored.MinToken, replicated.MinTokenAttempt)
@@ -194,14 +198,14 @@ func (m *member) loadAttempts() {
 		}
 	}
 	if m.state.Attempt != replicated.Attempt || m.state.MinTokenAttempt != replicated.MinTokenAttempt {
-		m.markChanged(true)
+		m.MarkChanged(true)
 	}
 	writer.StageAttempts(roster.Attempts{MemberID: stored.MemberID, MinToken: m.state.MinTokenAttempt})
 }
 
 // continueResumes takes up those that have waited for the claim.
-func (r *room) continueResumes() {
-	r.resumes.claimTime = r.node.loop.Now()
+func (r *Room) continueResumes() {
+	r.resumes.claimTime = r.loop.Now()
 	waiting := r.resumes.waiting
 	r.resumes.waiting = nil
 	for index, resume := range waiting {
@@ -216,24 +220,33 @@ func (r *room) continueResumes() {
 			r.resumes.waiting = append(r.resumes.waiting, resume)
 		}
 	}
-	r.node.resumeQueue.enqueue(r)
+	r.service.resumeQueue.enqueue(r)
 }
 
 // mayHaveEarlierToken reports whether a token below attempt may be valid. None precedes that of the join.
-func (m *member) mayHaveEarlierToken(attempt uint32) bool {
+func (m *Member) mayHaveEarlierToken(attempt uint32) bool {
 	return attempt > max(m.state.MinTokenAttempt, m.state.Record.JoinAttempt)
 }
 
 // voidEarlierTokens takes an acknowledgement by which the client says that it holds the token of applied.TokenAttempt.
 // The room's next transaction stores that, at the latest after its next tick.
-func (r *room) voidEarlierTokens(applied *wire.Applied) {
+func (r *Room) voidEarlierTokens(applied *wire.Applied) {
 	m := r.members.Get(applied.MemberID)
 	if m == nil || m.state.Record.RequestID != applied.RequestID || !m.mayHaveEarlierToken(applied.TokenAttempt) {
 		return
 	}
 	m.state.MinTokenAttempt = applied.TokenAttempt
-	m.markChanged(true)
+	m.MarkChanged(true)
 	if r.writer != nil {
 		r.writer.StageAttempts(roster.Attempts{MemberID: applied.MemberID, MinToken: applied.TokenAttempt})
 	}
+}
+
+// HandleApplied takes a client's acknowledgement of its Joined, mute or leave. The member may have
+// left the roster, and the room may have no writer yet. The client's RosterVersion is unchecked.
+func (r *Room) HandleApplied(applied *wire.Applied) {
+	r.voidEarlierTokens(applied)
+	r.logger.Debug("client applied the roster",
+		"member", applied.MemberID, "rosterVersion", applied.RosterVersion, "left", applied.HasLeft)
+	r.runAfterLoad(func() { r.recordMemberAck(applied) })
 }

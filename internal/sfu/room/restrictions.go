@@ -1,7 +1,8 @@
-package control
+package room
 
 import (
-	"github.com/curvato/steadycall/internal/cluster/registry"
+	"time"
+
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
@@ -9,7 +10,7 @@ import (
 )
 
 // progressInterval spaces the reports of a restriction's pending identities to its gateway.
-const progressInterval = maintenanceInterval / 2
+const progressInterval = 100 * time.Millisecond
 
 // roomEnforcement connects a room's enforcement.Ledger to its writer, its standbys and the server API.
 type roomEnforcement struct {
@@ -29,74 +30,67 @@ type restrictionRequest struct {
 }
 
 // loadEnforcement continues the exposure records of the claimed header.
-func (r *room) loadEnforcement() {
+func (r *Room) loadEnforcement() {
 	header := r.writer.GetHeader()
 	ledger := enforcement.New(r.writer.Committed, header.Exposure, header.ListStandbys())
-	r.enforcement = roomEnforcement{ledger: ledger, timer: r.node.loop.NewTimer(r.advanceEnforcement)}
+	r.enforcement = roomEnforcement{ledger: ledger, timer: r.loop.NewTimer(r.AdvanceEnforcement)}
 	r.writer.BuildExposure = ledger.PrepareWrite
 	r.writer.HandleWrite = func() {
 		ledger.HandleCommit()
 		r.scheduleEnforcement()
 	}
-	for _, link := range r.standbys.ListLinks() {
-		// The previous owner may have dropped an adopted standby just before its failure.
-		if link.IsDropped() {
-			link.MarkDeclined()
-		}
-		r.handleVersionAck(link.Grant, link.GetAckedVersion())
-	}
 }
 
 // enforceRestriction tells reply when the staged restriction is stored, and when it is enforced.
 // It does neither if the room closes first. The gateway then repeats the request to the next owner.
-func (r *room) enforceRestriction(restriction enforcement.Restriction, reply func(wire.AdminReply)) {
-	expiryTime := r.node.loop.Now().Add(wire.AdminTimeout)
+func (r *Room) enforceRestriction(restriction enforcement.Restriction, reply func(wire.AdminReply)) {
+	expiryTime := r.loop.Now().Add(wire.AdminTimeout)
 	request := &restrictionRequest{Restriction: restriction, reply: reply, expiryTime: expiryTime}
 	r.enforcement.requests = append(r.enforcement.requests, request)
 	// The write also proves that no later owner has the members, and drops the silent standbys.
 	r.writer.StageHeader()
-	r.standbys.CheckStandbys()
+	r.holders.CheckStandbys()
 	r.writer.RunAfterCommit(func() {
 		if r.isClosed {
 			return
 		}
 		request.isStored = true
 		r.enforcement.ledger.ExpediteDismissals()
-		r.standbys.CheckStandbys()
-		r.standbys.RequestVersionAcks(restriction.Version)
+		r.holders.CheckStandbys()
+		r.holders.RequestVersionAcks(restriction.Version)
 		r.scheduleEnforcement()
 	})
 }
 
 // scheduleEnforcement lets the acknowledgements of one loop iteration share an evaluation.
 // Without a waiting request, the next maintenance does it, so that they also share a write.
-func (r *room) scheduleEnforcement() {
+func (r *Room) scheduleEnforcement() {
 	if len(r.enforcement.requests) > 0 {
-		r.enforcement.timer.SetNoLaterThan(r.node.loop.Now())
+		r.enforcement.timer.SetNoLaterThan(r.loop.Now())
 	}
 }
 
-// advanceEnforcement executes the ledger's output, and answers the requests.
-func (r *room) advanceEnforcement() {
-	n, state := r.node, &r.enforcement
+// AdvanceEnforcement executes the ledger's output, and answers the requests.
+func (r *Room) AdvanceEnforcement() {
+	config, state := &r.service.config, &r.enforcement
 	if state.ledger == nil || r.isClosed {
 		return
 	}
 	for _, grant := range state.ledger.ListDroppedGrants() {
-		if n.trackRetirement(grant) {
+		if config.TrackRetirement(grant) {
 			state.ledger.HandleGrantEnd(grant)
 		}
 	}
-	output := state.ledger.TakeOutput(n.loop.Now())
+	output := state.ledger.TakeOutput(r.loop.Now())
 	if output.NeedsWrite {
 		r.writer.StageHeader()
 	}
 	for _, grant := range output.Dismissals {
-		n.sendDismissal(&wire.Dismissal{Room: r.key.Name, Grant: grant, Owner: n.newGrant(r.key.Epoch)})
+		config.SendDismissal(&wire.Dismissal{Room: r.name, Grant: grant, Owner: r.getGrant()})
 	}
 	var waiting []*restrictionRequest
 	for _, request := range state.requests {
-		if isAnswered := r.answerRequest(request); !isAnswered && n.loop.Now() < request.expiryTime {
+		if isAnswered := r.answerRequest(request); !isAnswered && r.loop.Now() < request.expiryTime {
 			waiting = append(waiting, request)
 		}
 	}
@@ -104,12 +98,12 @@ func (r *room) advanceEnforcement() {
 }
 
 // answerRequest sends the reply that is due to request, if any, and reports whether that is its last.
-func (r *room) answerRequest(request *restrictionRequest) (isAnswered bool) {
-	ledger, now := r.enforcement.ledger, r.node.loop.Now()
+func (r *Room) answerRequest(request *restrictionRequest) (isAnswered bool) {
+	ledger, now := r.enforcement.ledger, r.loop.Now()
 	switch {
 	case !request.isStored:
 	// The appointment of standbys that are to keep a copy of the restriction is awaited too.
-	case !r.standbys.IsAppointing() && ledger.IsEnforced(request.Restriction):
+	case !r.holders.IsAppointing() && ledger.IsEnforced(request.Restriction):
 		request.reply(wire.AdminReply{Enforcement: &wire.Enforcement{IsEnforced: true}})
 		return true
 	case now >= request.progressTime:
@@ -119,16 +113,25 @@ func (r *room) answerRequest(request *restrictionRequest) (isAnswered bool) {
 	return false
 }
 
-// handleVersionAck takes the roster version that the replica with grant has reached.
-func (r *room) handleVersionAck(grant roster.Grant, version uint64) {
+// HandleHolderAck takes the roster version that the replica with grant has reached.
+func (r *Room) HandleHolderAck(grant roster.Grant, version uint64) {
 	if r.writer != nil {
 		r.enforcement.ledger.HandleHolderAck(grant, version)
 		r.scheduleEnforcement()
 	}
 }
 
+// HandleGrantEnd takes the proof that a dropped holder serves no client any more. The roster must be loaded.
+func (r *Room) HandleGrantEnd(grant roster.Grant) {
+	r.enforcement.ledger.HandleGrantEnd(grant)
+	r.scheduleEnforcement()
+}
+
+// HasWaitingRestriction reports whether a request of the server API awaits its enforcement.
+func (r *Room) HasWaitingRestriction() bool { return len(r.enforcement.requests) > 0 }
+
 // recordMemberAck takes a client's acknowledgement. The roster must be loaded.
-func (r *room) recordMemberAck(applied *wire.Applied) {
+func (r *Room) recordMemberAck(applied *wire.Applied) {
 	committed, ledger, id := r.writer.Committed, r.enforcement.ledger, applied.MemberID
 	// A member ID can be issued again after a loss of the store, but not with the same RequestID.
 	if member := committed.GetMember(id); member != nil {
@@ -141,11 +144,4 @@ func (r *room) recordMemberAck(applied *wire.Applied) {
 		}
 	}
 	r.scheduleEnforcement()
-}
-
-// trackRetirement asks to be kept informed of the process that holds grant, and reports whether it is known to be retired.
-func (n *Node) trackRetirement(grant roster.Grant) (isRetired bool) {
-	process := registry.Process{Address: grant.Address, Incarnation: grant.Incarnation}
-	n.retirements.Track(process)
-	return n.retirements.IsRetired(process)
 }

@@ -1,4 +1,4 @@
-package control
+package room
 
 import (
 	"fmt"
@@ -7,7 +7,6 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/datalog"
-	"github.com/curvato/steadycall/internal/sfu/replication"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -57,14 +56,14 @@ type senderState struct {
 }
 
 // getAcceptedSequence returns the sequence after which the member's next new message follows.
-func (m *member) getAcceptedSequence() uint32 {
+func (m *Member) getAcceptedSequence() uint32 {
 	if log := m.room.data.log; log != nil {
 		return max(m.sender.skippedSequence, log.GetAcceptedSequence(m.state.Record.ID))
 	}
 	return m.sender.skippedSequence
 }
 
-func (m *member) handleData(message protocol.Data) {
+func (m *Member) handleData(message protocol.Data) {
 	r, data, record := m.room, &m.room.data, &m.state.Record
 	if !record.Rights.CanSendData {
 		m.sendError(protocol.ErrorForbidden, "the token does not have the data right")
@@ -89,33 +88,33 @@ func (m *member) handleData(message protocol.Data) {
 }
 
 // acceptData appends the sender's next message to the log. The echo is its acknowledgement.
-func (m *member) acceptData(message protocol.Data) {
+func (m *Member) acceptData(message protocol.Data) {
 	r, log, hasFirstPending := m.room, m.room.data.log, message.FirstPending != 0
 	m.skipEchoedSequences(&message)
 	message.FirstPending = 0
 	switch accepted := m.getAcceptedSequence(); {
 	case message.Sequence <= accepted:
 		if a := m.attachment; a != nil && !log.HasEchoAfter(message.From, message.Sequence, a.dataStartIndex) {
-			m.send(protocol.ServerMessage{Data: &message})
+			m.Send(protocol.ServerMessage{Data: &message})
 		}
 	case message.Sequence != accepted+1:
 		// A message after a gap is repeated, in order, after Joined.
 		if m.sender.gapTime == 0 && !hasFirstPending {
-			m.sender.gapTime = r.node.monitor.GetRunningTime()
+			m.sender.gapTime = r.service.config.GetRunningTime()
 		}
 	case log.GetPendingBytes()+datalog.GetSize(&message) > datalog.MaxPendingBytes:
 		m.closeForBacklog()
 	default:
 		m.sender.gapTime = 0
 		log.Append(message, protocol.MemberID(r.rosterVersion))
-		r.node.data.getBudget().CountMessage(datalog.GetSize(&message))
+		r.service.data.getBudget().CountMessage(datalog.GetSize(&message))
 		r.requestDataWrite()
 	}
 }
 
 // skipEchoedSequences passes the sequences that the sender will not repeat: the gateway has refused them, or the store
 // has lost them. Only the sender knows those, because a later message can overtake its repeats.
-func (m *member) skipEchoedSequences(message *protocol.Data) {
+func (m *Member) skipEchoedSequences(message *protocol.Data) {
 	firstPending := min(message.FirstPending, message.Sequence)
 	if firstPending == 0 && m.sender.isRestarted {
 		firstPending = message.Sequence
@@ -127,21 +126,21 @@ func (m *member) skipEchoedSequences(message *protocol.Data) {
 }
 
 // checkDataGap finds the first pending message of a client that does not name it: a new connection begins with that.
-func (m *member) checkDataGap() {
+func (m *Member) checkDataGap() {
 	gapTime := m.sender.gapTime
-	if m.attachment != nil && gapTime != 0 && m.room.node.monitor.GetRunningTime().Sub(gapTime) >= sequenceGapTimeout {
+	if m.attachment != nil && gapTime != 0 && m.room.service.config.GetRunningTime().Sub(gapTime) >= sequenceGapTimeout {
 		m.sender.minAttempt = m.state.Attempt + 1
 		m.closeForRetry(sequenceRetryDelay,
 			"the owner cannot tell the next data.sequence; resume, and repeat the unacknowledged messages")
 	}
 }
 
-func (m *member) closeForBacklog() {
+func (m *Member) closeForBacklog() {
 	m.closeForRetry(backlogRetryDelay,
 		fmt.Sprintf("%d bytes of the room's data messages wait for the store", datalog.MaxPendingBytes))
 }
 
-func (m *member) closeForRetry(delay time.Duration, cause string) {
+func (m *Member) closeForRetry(delay time.Duration, cause string) {
 	if m.attachment != nil {
 		m.attachment.Refuse(&protocol.Error{
 			Code: protocol.ErrorUnavailable, Message: cause, RetryAfterMillis: delay.Milliseconds(),
@@ -150,7 +149,7 @@ func (m *member) closeForRetry(delay time.Duration, cause string) {
 }
 
 // runAfterOwnData calls callback once the member's accepted messages have committed.
-func (m *member) runAfterOwnData(callback func()) {
+func (m *Member) runAfterOwnData(callback func()) {
 	if data := &m.room.data; data.isOpen {
 		m.runAfterAcceptedData(callback)
 	} else {
@@ -158,7 +157,7 @@ func (m *member) runAfterOwnData(callback func()) {
 	}
 }
 
-func (m *member) runAfterAcceptedData(callback func()) {
+func (m *Member) runAfterAcceptedData(callback func()) {
 	if data := &m.room.data; data.log.HasPendingMessage(m.state.Record.ID) {
 		data.waiters = append(data.waiters, commitWaiter{data.log.GetLastIndex(), callback})
 	} else {
@@ -167,11 +166,11 @@ func (m *member) runAfterAcceptedData(callback func()) {
 }
 
 // runDeferredData follows the load of the log.
-func (r *room) runDeferredData() {
+func (r *Room) runDeferredData() {
 	data := &r.data
 	for count := 0; len(data.deferred) > 0 && !r.isClosed; count++ {
 		if count == maxDeferredPerStep {
-			r.node.loop.RunAfter(time.Millisecond, r.runDeferredData)
+			r.loop.RunAfter(time.Millisecond, r.runDeferredData)
 			return
 		}
 		callback := data.deferred[0]
@@ -182,8 +181,8 @@ func (r *room) runDeferredData() {
 }
 
 // runDataTick applies the retention.
-func (r *room) runDataTick() {
-	log, now := r.data.log, r.node.loop.Now()
+func (r *Room) runDataTick() {
+	log, now := r.data.log, r.loop.Now()
 	if !r.data.isOpen {
 		return
 	}
@@ -198,20 +197,14 @@ func (r *room) runDataTick() {
 			r.sendCommittedData()
 		}
 	}
-	r.standbys.RequestPayloads()
+	r.holders.RequestPayloads()
 	r.requestDataWrite()
 }
 
-// getDataStatus returns the state of the retention for a standby.
-func (r *room) getDataStatus() wire.DataStatus {
+// GetDataStatus returns the state of the retention for a standby.
+func (r *Room) GetDataStatus() wire.DataStatus {
 	if log := r.data.log; log != nil && log.IsLoaded() {
-		return log.GetStatus(r.node.loop.Now())
+		return log.GetStatus(r.loop.Now())
 	}
 	return r.data.inheritedStatus
-}
-
-// inheritDataStatus continues the retention from the latest replication. Time without an owner does not count.
-func (r *room) inheritDataStatus(status replication.OwnerStatus) {
-	r.data.inheritedStatus = status.Data
-	r.data.inheritedStatus.Clock += min(r.node.loop.Now().Sub(status.ReceiveTime), roomTickInterval)
 }

@@ -1,0 +1,183 @@
+package room
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/sfu/enforcement"
+	"github.com/curvato/steadycall/protocol"
+)
+
+const (
+	// maxAnnouncedEndSize is the largest room whose members are told of each other's leaves at its end.
+	maxAnnouncedEndSize = 50
+	// An end stages maxLeavesPerStep leaves, which take about 2 ms, every endStepInterval.
+	maxLeavesPerStep, endStepInterval = 1000, time.Millisecond
+)
+
+// HandleAdminRequest answers a request of the server API once the roster is loaded. It never does if the room closes first.
+func (r *Room) HandleAdminRequest(request *wire.AdminRequest, reply func(wire.AdminReply)) {
+	r.runAfterLoad(func() { r.runAdminRequest(request, reply) })
+}
+
+func (r *Room) runAdminRequest(request *wire.AdminRequest, reply func(wire.AdminReply)) {
+	switch request.Action {
+	case wire.AdminFindJoin:
+		r.findJoin(request, reply)
+	case wire.AdminCancelJoin:
+		r.commitCancellation(request.Identity, request.RequestID, func(err *protocol.Error) { reply(wire.AdminReply{Error: err}) })
+	case wire.AdminEndRoom:
+		r.endMeeting(request, reply)
+	case wire.AdminRemove:
+		r.removeIdentity(request, reply)
+	case wire.AdminMute:
+		r.muteIdentity(request, reply)
+	case wire.AdminGetStats:
+		r.queryIdentityStats(request, reply)
+	default:
+		reply(wire.AdminReply{Error: &protocol.Error{Code: protocol.ErrorNotFound, Message: fmt.Sprintf("action %d is unknown", request.Action)}})
+	}
+}
+
+// findTarget returns the identity's latest member that had joined at request.RosterVersion, and its leave if it has left.
+// Both are nil if the roster and its log have no such member.
+func (r *Room) findTarget(request *wire.AdminRequest) (record *roster.Record, leave *roster.Change) {
+	staged := r.writer.Staged
+	if id := staged.FindIdentity(request.Identity); id != 0 && uint64(id) <= request.RosterVersion {
+		return staged.GetMember(id), nil
+	}
+	leave = staged.FindLastChange(func(change *roster.Change) bool {
+		return change.Kind == protocol.ChangeLeave && change.Record.Identity == request.Identity &&
+			uint64(change.Record.ID) <= request.RosterVersion
+	})
+	if leave == nil {
+		return nil, nil
+	}
+	return &leave.Record, leave
+}
+
+// wasTargetPresent reports whether the identity had a member at request.RosterVersion.
+func (r *Room) wasTargetPresent(request *wire.AdminRequest) bool {
+	record, leave := r.findTarget(request)
+	return record != nil && (leave == nil || leave.Version > request.RosterVersion)
+}
+
+// endMeeting removes every member, unless request has emptied the room before.
+// An earlier owner may have committed only some of its leaves.
+func (r *Room) endMeeting(request *wire.AdminRequest, reply func(wire.AdminReply)) {
+	staged := r.writer.Staged
+	// A change after RosterVersion is from an earlier delivery of request, or from a concurrent request.
+	applied := staged.FindChangeAfter(request.RosterVersion, func(change *roster.Change) bool {
+		return change.Reason == protocol.LeaveRoomEnded
+	})
+	switch {
+	case request.WasEmpty:
+		r.enforceEnd(min(request.RosterVersion, staged.GetVersion()), replyAbsence(request, reply))
+	case applied != nil && staged.WasEmptySince(applied.Version):
+		r.enforceEnd(staged.GetVersion(), reply)
+	default:
+		r.stageEnd(staged.GetMemberCount() > maxAnnouncedEndSize, reply)
+	}
+}
+
+// enforceEnd awaits the leaves of all members that had joined at version.
+func (r *Room) enforceEnd(version uint64, reply func(wire.AdminReply)) {
+	r.enforceRestriction(enforcement.Restriction{Version: version, CoversEveryone: true}, reply)
+}
+
+// stageEnd stages the leaves of all members, in steps that each hold the loop briefly. It includes those who join meanwhile.
+func (r *Room) stageEnd(isUnannounced bool, reply func(wire.AdminReply)) {
+	staged := r.writer.Staged
+	records := staged.ListRecords()
+	for _, record := range records[:min(len(records), maxLeavesPerStep)] {
+		r.writer.StageLeave(record.ID, protocol.LeaveRoomEnded)
+	}
+	if isUnannounced {
+		r.endVersion = staged.GetVersion()
+	}
+	if staged.GetMemberCount() == 0 {
+		r.enforceEnd(staged.GetVersion(), reply)
+		return
+	}
+	r.loop.RunAfter(endStepInterval, func() {
+		if !r.isClosed {
+			r.stageEnd(isUnannounced, reply)
+		}
+	})
+}
+
+// removeIdentity revokes the identity's tokens, and removes its member, who may have joined again meanwhile.
+func (r *Room) removeIdentity(request *wire.AdminRequest, reply func(wire.AdminReply)) {
+	staged, wasPresent := r.writer.Staged, r.wasTargetPresent(request)
+	// A member may have left between a failed attempt and this one, and that leave revoked no token.
+	if record, leave := r.findTarget(request); wasPresent || leave != nil && leave.Reason != protocol.LeaveRemoved {
+		r.writer.StageRevocation(record.Identity, record.Token, request.WallTime.ToStandard().UnixMilli())
+		present := staged.GetMember(staged.FindIdentity(record.Identity))
+		if present != nil && r.writer.IsTokenRevoked(present) {
+			r.writer.StageLeave(present.ID, protocol.LeaveRemoved)
+		}
+		r.writer.StageLeave(record.ID, protocol.LeaveRemoved)
+	}
+	if !wasPresent {
+		reply = replyAbsence(request, reply)
+	}
+	r.enforceRestriction(newRestriction(request, staged.GetVersion()), reply)
+}
+
+// muteIdentity mutes the identity's member, who may have joined again meanwhile, unless request has taken effect.
+func (r *Room) muteIdentity(request *wire.AdminRequest, reply func(wire.AdminReply)) {
+	staged := r.writer.Staged
+	// An earlier delivery of request, or a concurrent request, has staged such a change.
+	// Either commits while request is in progress.
+	applied := staged.FindChangeAfter(request.RosterVersion, func(change *roster.Change) bool {
+		record := &change.Record
+		return record.Identity == request.Identity &&
+			record.ApplyMute(request.Sources, change.Version).MuteVersions == record.MuteVersions
+	})
+	switch present := staged.GetMember(staged.FindIdentity(request.Identity)); {
+	case applied != nil:
+		r.enforceRestriction(newRestriction(request, applied.Version, applied.Record.ID), reply)
+	case present != nil && r.wasTargetPresent(request):
+		// A source that is off gets a version too, since a request to turn it on may be in flight.
+		r.writer.StageUpdate(present.ApplyMute(request.Sources, staged.GetVersion()+1))
+		r.enforceRestriction(newRestriction(request, staged.GetVersion(), present.ID), reply)
+	default:
+		r.enforceRestriction(newRestriction(request, staged.GetVersion()), replyAbsence(request, reply))
+	}
+}
+
+// newRestriction returns the restriction at version of the identity of request, whose present members have memberIDs.
+func newRestriction(request *wire.AdminRequest, version uint64, memberIDs ...protocol.MemberID) enforcement.Restriction {
+	return enforcement.Restriction{Version: version, MemberIDs: memberIDs, Identities: []string{request.Identity}}
+}
+
+// replyAbsence wraps reply for a request without a member. ErrorNotFound tells the caller that
+// an earlier attempt has taken effect, so it replaces only the answer that the leaves are enforced.
+func replyAbsence(request *wire.AdminRequest, reply func(wire.AdminReply)) func(wire.AdminReply) {
+	return func(result wire.AdminReply) {
+		if result.Enforcement.IsEnforced {
+			result = wire.AdminReply{Error: request.NewAbsenceError()}
+		}
+		reply(result)
+	}
+}
+
+// queryIdentityStats answers for the identity's committed member.
+func (r *Room) queryIdentityStats(request *wire.AdminRequest, reply func(wire.AdminReply)) {
+	sendReply := func() {
+		if m := r.members.Get(r.writer.Committed.FindIdentity(request.Identity)); m != nil {
+			m.media.QueryStats(func(stats wire.MemberStats) { reply(wire.AdminReply{Stats: stats}) })
+		} else {
+			reply(wire.AdminReply{Error: request.NewAbsenceError()})
+		}
+	}
+	if r.writer.Committed.FindIdentity(request.Identity) != 0 {
+		sendReply()
+		return
+	}
+	// The store's reply to the join may be in flight, or a later owner may have the identity.
+	r.writer.StageHeader()
+	r.writer.RunAfterCommit(sendReply)
+}

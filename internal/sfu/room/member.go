@@ -1,0 +1,187 @@
+package room
+
+import (
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/sfu/gatewaylink"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// Media is the media side of one member: its sessions, and the standbys that can reach its client.
+type Media interface {
+	// Update applies the member's present rights, publishing and subscription.
+	Update()
+	// End ends the member's session, and Remove also forgets the member.
+	End()
+	Remove()
+	RunTick()
+
+	// HandleAttach follows the Joined of a connection. HandleReturn precedes that if the client had seemed to quit.
+	HandleAttach(request *wire.Attach)
+	HandleReturn()
+	// HandleConfirmation means that a commit has confirmed a connection.
+	HandleConfirmation()
+	// HandleDetach means that the gateway has seen the client close its connection.
+	HandleDetach()
+	// HandleRequest takes the messages that negotiate a session.
+	HandleRequest(message *protocol.ClientMessage) (isHandled bool)
+
+	// IsConnected reports whether the client answers on its media path.
+	IsConnected() bool
+	// IsSettled reports whether the session with sessionID is the present one, and needs no signalling.
+	IsSettled(sessionID uint64) bool
+	// IsOfLaterOwner reports whether only a later owner can have issued sessionID.
+	IsOfLaterOwner(sessionID uint64) bool
+	QueryStats(done func(wire.MemberStats))
+}
+
+// Member is a committed member of a Room.
+type Member struct {
+	room  *Room
+	media Media
+	// state is the part that is replicated.
+	state      wire.MemberState
+	attachment *attachment
+	sender     senderState
+	// pacedUpdate stages the update that waits in the room's pacedMembers, or is nil.
+	pacedUpdate func()
+	// presenceTime is when the member last had signalling or media, or when this node
+	// loaded it from the store, on the monitor's running clock.
+	presenceTime eventloop.RunningTime
+	// recordSendTime is when the record last changed, or the client last attached.
+	recordSendTime eventloop.Time
+	// joinTime is when this node learned of the member from the store, or 0 after a takeover.
+	joinTime eventloop.Time
+	// isTimeoutPending means that its timeout waits for a write to show that the store is reachable.
+	isTimeoutPending bool
+}
+
+// addMember adds the member with id, whose state the caller sets.
+func (r *Room) addMember(id protocol.MemberID) *Member {
+	m := &Member{room: r, presenceTime: r.service.config.GetRunningTime()}
+	m.media = r.host.AddMember(id, m)
+	r.members.Put(id, m)
+	return m
+}
+
+// InheritMember adds a member from the replica of a room that has been taken over.
+func (r *Room) InheritMember(state *wire.MemberState) {
+	m := r.addMember(state.Record.ID)
+	m.state, m.presenceTime = *state, m.presenceTime.Add(-state.AbsenceDuration)
+}
+
+// GetState returns the replicated state, whose address is constant. The Media writes its Session and HasOwnOutage.
+func (m *Member) GetState() *wire.MemberState { return &m.state }
+
+// GetConnection returns nil if the member is detached.
+func (m *Member) GetConnection() *gatewaylink.Connection {
+	if m.attachment == nil {
+		return nil
+	}
+	return m.attachment.Connection
+}
+
+// HasJoinedThisOwner reports whether this node has committed the member's join.
+func (m *Member) HasJoinedThisOwner() bool {
+	return m.joinTime != 0 && uint64(m.state.Record.ID) > m.room.loadedVersion
+}
+
+// putMember adds a committed member, or applies its new record.
+func (r *Room) putMember(record *roster.Record) {
+	m := r.members.Get(record.ID)
+	if m == nil {
+		m = r.addMember(record.ID)
+		m.joinTime = r.loop.Now()
+		if uint64(record.ID) <= r.loadedVersion {
+			m.state.MaxRosterVersion = r.loadedVersion
+			r.host.HandleUnreplicatedMember(record.ID, false)
+		}
+		m.state.Attempt = record.JoinAttempt
+	} else if m.state.Record == *record {
+		return
+	}
+	m.state.Record, m.recordSendTime = *record, r.loop.Now()
+	m.MarkChanged(true)
+	m.media.Update()
+}
+
+// remove ends the membership after its leave has committed.
+func (m *Member) remove() {
+	r, id := m.room, m.state.Record.ID
+	m.media.Remove()
+	r.members.Delete(id)
+	m.MarkChanged(true)
+	if m.attachment == nil {
+		return
+	}
+	if err := r.newLeftError(&m.state.Record); err.LeaveReason == protocol.LeaveRequested && m.state.IsLeaving {
+		m.attachment.SendFinal(protocol.ServerMessage{Ack: &protocol.Ack{HasLeft: true, RosterVersion: err.RosterVersion}})
+	} else {
+		m.attachment.Refuse(err)
+	}
+}
+
+// MarkChanged schedules the member's replication: at once if isUrgent, and otherwise within a second.
+func (m *Member) MarkChanged(isUrgent bool) {
+	m.room.holders.MarkChanged(m.state.Record.ID, isUrgent)
+}
+
+// markLeaving replicates the member's request to leave, so that a later owner completes it if the client has gone.
+func (m *Member) markLeaving() {
+	m.state.IsLeaving = true
+	m.MarkChanged(true)
+}
+
+func (m *Member) stageRequestedLeave() {
+	m.room.writer.StageLeave(m.state.Record.ID, protocol.LeaveRequested)
+}
+
+// Send drops message if the member is detached; bindAttachment repeats what still matters.
+func (m *Member) Send(message protocol.ServerMessage) {
+	if m.attachment != nil {
+		m.attachment.Send(message)
+	}
+}
+
+func (m *Member) sendError(code protocol.ErrorCode, message string) {
+	m.Send(protocol.ServerMessage{Error: &protocol.Error{Code: code, Message: message}})
+}
+
+func (m *Member) handleRequest(message *protocol.ClientMessage) {
+	r := m.room
+	switch {
+	case m.media.HandleRequest(message):
+	case message.Subscribe != nil:
+		m.handleSubscription(*message.Subscribe)
+	case message.Update != nil:
+		m.handleUpdate(*message.Update)
+	case message.Leave != nil:
+		m.markLeaving()
+		m.media.End()
+		m.runAfterOwnData(func() { r.runAfterLoad(m.stageRequestedLeave) })
+	case message.Sync != nil:
+		m.attachment.rosterVersion = message.Sync.RosterVersion
+		m.sendMissingChanges()
+	case message.Data != nil:
+		m.handleData(*message.Data)
+	}
+}
+
+func (m *Member) handleSubscription(subscription protocol.Subscription) {
+	switch {
+	case subscription.IsEqual(&m.state.Subscription):
+	case !m.state.Record.Rights.CanSubscribe:
+		m.sendError(protocol.ErrorForbidden, "the token does not have the subscribe right")
+	default:
+		m.state.Subscription = subscription
+		m.MarkChanged(true)
+		m.media.Update()
+	}
+}
+
+func (m *Member) runTick() {
+	m.checkPresence()
+	m.checkDataGap()
+	m.media.RunTick()
+}

@@ -1,0 +1,107 @@
+package room
+
+import (
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/sfu/gatewaylink"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// MemberTimeout is how long a member may have neither signalling nor media. A
+// longer one survives longer outages, and shows a vanished member for longer.
+const MemberTimeout = 30 * time.Second
+
+// checkPresence removes a member that has had neither signalling nor media for MemberTimeout.
+func (m *Member) checkPresence() {
+	r := m.room
+	isOverdue := m.updateAbsence()
+	switch {
+	case r.writer == nil:
+	case m.state.IsLeaving && m.attachment == nil:
+		// The request may have reached an earlier owner, and no client is left to repeat it.
+		m.runAfterOwnData(m.stageRequestedLeave)
+	case isOverdue && !m.isTimeoutPending:
+		// A staged leave cannot be withdrawn, and an idle node may not have noticed that the store is down.
+		m.isTimeoutPending = true
+		r.writer.StageHeader()
+		r.writer.RunAfterCommit(func() {
+			if m.isTimeoutPending = false; m.updateAbsence() {
+				r.writer.StageLeave(m.state.Record.ID, protocol.LeaveTimeout)
+			}
+		})
+	}
+}
+
+// updateAbsence reports whether the member's absence exceeds MemberTimeout.
+func (m *Member) updateAbsence() (isOverdue bool) {
+	r := m.room
+	now := r.service.config.GetRunningTime()
+	if m.attachment != nil || m.media.IsConnected() || m.mayAwaitLostGateway() || m.mayAwaitSaturatedGateway() {
+		m.presenceTime = now
+	}
+	r.service.config.SettleOutage()
+	m.setAbsence(now.Sub(m.presenceTime))
+	return m.state.AbsenceDuration > MemberTimeout && (r.writer == nil || !r.writer.IsInUpgradeGrace(m.state.Record.ID))
+}
+
+// mayAwaitLostGateway reports whether the member has no media, and its last gateway has fallen silent or exited while it was connected there.
+// The member may reach no other, and that one cannot report its resumes.
+func (m *Member) mayAwaitLostGateway() bool {
+	service := m.room.service
+	if m.state.GatewayAddress == "" || !m.state.Record.IsSignallingOnly || m.state.HasClosedConnection {
+		return false
+	}
+	link := service.config.Gateways.Get(m.state.GatewayAddress)
+	if link == nil {
+		// The gateway was lost before this node started, or has been forgotten.
+		return m.room.loop.Now().Sub(service.startTime) < gatewaylink.Memory
+	}
+	return link.IsSilent() && link.GetSilence() < gatewaylink.Memory
+}
+
+// mayAwaitSaturatedGateway reports whether the member's last gateway may be too slow to serve its resume.
+func (m *Member) mayAwaitSaturatedGateway() bool {
+	link := m.room.service.config.Gateways.Get(m.state.GatewayAddress)
+	return link != nil && link.IsSaturated() && !link.IsSilent()
+}
+
+// setAbsence replicates duration, so that a takeover does not restart the timeout.
+func (m *Member) setAbsence(duration time.Duration) {
+	if previous := m.state.AbsenceDuration; duration != previous {
+		m.state.AbsenceDuration = duration
+		m.MarkChanged(duration < previous)
+	}
+}
+
+// recordPresence restarts the timeout.
+func (m *Member) recordPresence() {
+	m.presenceTime = m.room.service.config.GetRunningTime()
+	m.setAbsence(0)
+}
+
+func (m *Member) setConnectionClosed(isClosed bool) {
+	if m.state.HasClosedConnection != isClosed {
+		m.state.HasClosedConnection = isClosed
+		m.MarkChanged(true)
+	}
+	if isClosed {
+		m.media.HandleDetach()
+	}
+}
+
+// CreditOutage lowers every member's absence by credit.
+func (r *Room) CreditOutage(credit time.Duration) {
+	now := r.service.config.GetRunningTime()
+	for m := range r.members.IterateValues() {
+		m.presenceTime = min(now, m.presenceTime.Add(credit))
+	}
+}
+
+// HandleResumeAttempt restarts the timeout of a member whose gateway cannot reach this node.
+func (r *Room) HandleResumeAttempt(attempt *wire.ResumeAttempt) {
+	if m := r.members.Get(attempt.MemberID); m != nil && m.state.Record.RequestID == attempt.RequestID {
+		m.state.GatewayAddress = ""
+		m.recordPresence()
+	}
+}

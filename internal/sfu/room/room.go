@@ -1,0 +1,206 @@
+// Package room is the roster side of a room at its one writer: members and their connections, joins, resumes, catch-up,
+// publishing, the server API's restrictions, and data messages.
+//
+// It knows media sessions only as [Media], standbys only as [Holders], and capacity only as [Host]. So the members of
+// one Room may have their media on different nodes.
+//
+// Invariants:
+//   - Every confirmation follows a commit that compares the room's header. Until then a Joined is provisional.
+//   - Clients are sent only committed roster changes and committed reliable messages, in the store's order.
+//   - A member has at most one connection, and an earlier attempt never displaces a later one.
+//   - A restriction is reported as enforced only on acknowledgements, never on a timeout.
+//   - Without a writer, the members are those of the replica, and whatever needs the store waits.
+package room
+
+import (
+	"log/slog"
+	"maps"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/sorted"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/sfu/datalog"
+	"github.com/curvato/steadycall/internal/sfu/outbox"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// verifyInterval spaces the writes by which an owner without clients learns
+// whether they have gone to a later owner that could not tell it.
+const verifyInterval = 3 * time.Second
+
+// Host is the node's side of a Room, which has its capacity and its members' media.
+type Host interface {
+	// AddMember returns the media side of a new member, whose state is set after the call.
+	AddMember(id protocol.MemberID, member *Member) Media
+	// HandleUnreplicatedMember takes a member that an earlier owner has admitted without this node's knowledge.
+	// isResuming means that only its resume says so, and not yet the store.
+	HandleUnreplicatedMember(id protocol.MemberID, isResuming bool)
+	// HandleCountChange means that GetParticipantCount may have changed.
+	HandleCountChange()
+	// AdmitRoom precedes each new join. If the node has no capacity for the room, it calls refuse later.
+	AdmitRoom(sizeHint int, refuse func(*protocol.Error)) (isAdmitted bool)
+	// AdmitMember returns nil if there is capacity for a member with identity.
+	AdmitMember(identity string) *protocol.Error
+	// IsDeferringJoins reports whether joins must wait for Room.RunDeferred.
+	IsDeferringJoins() bool
+}
+
+// Holders are the other nodes that have the room's state. replication.Group documents the methods.
+type Holders interface {
+	MarkChanged(id protocol.MemberID, isUrgent bool)
+	SendChanges()
+	CheckStandbys()
+	IsAppointing() bool
+	RunAfterReplicatedCommit(callback func())
+	RequestVersionAcks(rosterVersion uint64)
+	PayloadHolders
+}
+
+// PayloadHolders keep the data messages that are stored by reference.
+type PayloadHolders interface {
+	GetHolders() (holders []roster.Grant, copiedIndex uint64)
+	SetEarlierHolders(holders []roster.Grant)
+	ScheduleCopies()
+	RestartCopies()
+	RequestPayloads()
+}
+
+// Room is one owner's term of a room.
+type Room struct {
+	service *Service
+	loop    *eventloop.Loop
+	logger  *slog.Logger
+	name    string
+	epoch   profile.Epoch
+	host    Host
+	holders Holders
+	// writer is nil from a takeover until its claim commits. Meanwhile members
+	// and rosterVersion are those that were replicated, and roster requests wait in deferred.
+	writer        *roster.Writer
+	deferred      []func()
+	members       sorted.Map[protocol.MemberID, *Member]
+	rosterVersion uint64
+	// loadedVersion is the roster version at this node's claim.
+	loadedVersion uint64
+	// endVersion is that of the last leave of the latest end of a room above maxAnnouncedEndSize, or 0.
+	endVersion uint64
+
+	attachments   map[*attachment]struct{}
+	data          roomData
+	outbox        outbox.Outbox
+	enforcement   roomEnforcement
+	encodedRoster encodedRoster
+	resumes       roomResumes
+	// rateLimiters holds, by identity, the buckets that are not full.
+	rateLimiters map[string]wire.RateLimiter
+	// pacedMembers holds the members whose update waits for its turn.
+	pacedMembers []*Member
+	// takeoverTime is 0 unless the room has come from a replica.
+	takeoverTime eventloop.Time
+	// attachedTime is when the room last had a client, or verified its ownership for lack of one.
+	attachedTime eventloop.Time
+	isClosed     bool
+}
+
+// NewRoom returns a Room without members or a writer.
+func (s *Service) NewRoom(name string, epoch profile.Epoch, logger *slog.Logger, host Host, holders Holders) *Room {
+	return &Room{
+		service: s, loop: s.config.Loop, logger: logger, name: name, epoch: epoch, host: host, holders: holders,
+		attachments: map[*attachment]struct{}{}, rateLimiters: map[string]wire.RateLimiter{},
+		attachedTime: s.config.Loop.Now(),
+	}
+}
+
+// Inherit continues from a replica with rosterVersion and dataStatus. InheritMember adds its members.
+func (r *Room) Inherit(rosterVersion uint64, dataStatus wire.DataStatus) {
+	r.rosterVersion, r.data.inheritedStatus, r.takeoverTime = rosterVersion, dataStatus, r.loop.Now()
+}
+
+// GetWriter returns nil until SetWriter.
+func (r *Room) GetWriter() *roster.Writer { return r.writer }
+
+// GetDataLog returns nil until LoadRoster.
+func (r *Room) GetDataLog() *datalog.Log { return r.data.log }
+
+// GetOutbox returns the room's webhook events.
+func (r *Room) GetOutbox() *outbox.Outbox { return &r.outbox }
+
+// GetVersion returns the latest committed roster version that this node knows.
+func (r *Room) GetVersion() uint64 { return r.rosterVersion }
+
+// GetParticipantCount returns the number of members after the staged changes.
+func (r *Room) GetParticipantCount() int {
+	if r.writer != nil {
+		return r.writer.Staged.GetMemberCount()
+	}
+	return r.members.GetCount()
+}
+
+// IsEmpty reports whether the loaded roster has neither a member nor a staged change.
+func (r *Room) IsEmpty() bool {
+	return r.writer != nil && r.members.GetCount() == 0 && r.writer.Staged.GetVersion() == r.rosterVersion
+}
+
+// HasStateToKeep reports whether the room has state that must outlast this node and the store.
+// That includes a changed or inherited roster, until the room's release.
+func (r *Room) HasStateToKeep() bool {
+	return r.rosterVersion > r.loadedVersion || r.takeoverTime != 0 || !r.outbox.IsEmpty() ||
+		r.writer.GetHeader().HasActiveRemovals(r.service.config.Clock.GetLowerBound())
+}
+
+func (r *Room) getGrant() roster.Grant { return r.service.config.NewGrant(r.epoch) }
+
+// RunTick does the work that no event triggers. The caller calls it about once a second.
+func (r *Room) RunTick() {
+	now := r.loop.Now()
+	maps.DeleteFunc(r.rateLimiters, func(_ string, limiter wire.RateLimiter) bool { return limiter.IsFull(now) })
+	r.runDataTick()
+	for _, member := range r.members.ListValues() {
+		member.runTick()
+	}
+	r.encodedRoster = encodedRoster{}
+	r.dropClosedResumes()
+	r.service.resumeQueue.enqueue(r)
+}
+
+// VerifyOwnership writes the header if the room has members, and has had no connection for verifyInterval.
+func (r *Room) VerifyOwnership() {
+	now := r.loop.Now()
+	if len(r.attachments) > 0 {
+		r.attachedTime = now
+	} else if r.writer != nil && !r.IsEmpty() && now.Sub(r.attachedTime) >= verifyInterval {
+		r.attachedTime = now
+		r.writer.StageHeader()
+	}
+}
+
+// HandleNewGeneration follows a loss of the store. An absent member may have followed
+// a later owner, whose changes are lost. Its versions can now repeat.
+func (r *Room) HandleNewGeneration() {
+	for m := range r.members.IterateValues() {
+		if r.writer != nil && m.attachment == nil && m.state.MaxRosterVersion == 0 {
+			m.state.MaxRosterVersion = r.rosterVersion
+			m.MarkChanged(true)
+		}
+	}
+}
+
+// Close ends the term, and forgets the connections. It tells neither the clients nor the store.
+func (r *Room) Close() {
+	r.isClosed = true
+	r.outbox.Close()
+	// The order of this iteration has no effect on any output.
+	for a := range r.attachments {
+		a.Close()
+	}
+}
+
+// StageRelease gives up an empty room after Close. Its log stays in the store, to answer delayed retries.
+func (r *Room) StageRelease() {
+	r.writer.HandleCommit, r.writer.HandleFenced = nil, func(roster.Grant) {}
+	r.data.log.Discard()
+	r.writer.StageRelease()
+}
