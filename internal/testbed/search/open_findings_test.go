@@ -39,6 +39,10 @@ func TestOpenFindingsRepeatNoMessage(t *testing.T) {
 	}
 }
 
+func TestOpenFindingsRewindNoTile(t *testing.T) {
+	checkOpenFindings(t, "testdata/open-rewind")
+}
+
 func TestOpenFindingsConverge(t *testing.T) {
 	checkOpenFindings(t, "testdata/open-convergence")
 }
