@@ -25,7 +25,7 @@ var ErrClosed = sdk.ErrClosed
 
 // Options configure a Room.
 type Options struct {
-	// URLs are the base URLs of gateways, such as https://calls.example.com. A reconnection takes the next.
+	// URLs are the base URLs of gateways, such as https://calls.example.com. They are tried in a random order.
 	URLs  []string
 	Token string
 	// Name is the display name. A name in the token takes precedence.

@@ -15,7 +15,10 @@ const (
 	// Up to a quarter of Config.MaxConnections, and at least minUnauthenticatedLimit, may be without an accepted
 	// token. A lower limit closes some of the connections that arrive together from a failed gateway.
 	minUnauthenticatedLimit = 1024
-	fullRetryMillis         = 1000
+	// A full gateway redirects a join's first maxRedirectedAttempt attempts with the short delay, since the next one
+	// probably reaches another gateway. A higher limit adds connections and commits while all gateways are full.
+	maxRedirectedAttempt                 = 3
+	redirectRetryMillis, fullRetryMillis = 10, 1000
 )
 
 // handleJoin routes the connection, at once or after its room's owner has answered.
@@ -32,6 +35,9 @@ func (c *Connection) handleJoin(join *protocol.Join) *protocol.Error {
 		refusal = &protocol.Error{
 			Code: protocol.ErrorNoCapacity, IsFatal: true, RetryAfterMillis: fullRetryMillis,
 			Message: fmt.Sprintf("the gateway is at its limit of %d connections", g.config.MaxConnections),
+		}
+		if join.Attempt <= maxRedirectedAttempt {
+			refusal.RetryAfterMillis = redirectRetryMillis
 		}
 	}
 	if refusal != nil && (join.Attempt <= 1 || period.CheckExpiry(now.Add(-roster.Retention)) != nil) {

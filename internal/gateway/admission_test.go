@@ -114,3 +114,15 @@ func TestFullGatewayAcceptsRetryOfCommittedJoin(t *testing.T) {
 	c.Loop.RunFor(50 * time.Millisecond)
 	checkError(t, socket, protocol.ErrorNoCapacity, "1 connections", true)
 }
+
+func TestFullGatewayDelaysOnlyRepeatedJoins(t *testing.T) {
+	c := controltest.New(t, controltest.Options{GatewayCount: 1, MaxConnections: 1})
+	c.StartRoom(room, 1)
+	newcomer := c.NewClient(room).Start()
+	c.WaitUntil(10*time.Second, "the newcomer has 5 refusals", func() bool { return len(newcomer.Errors) >= 5 })
+	for index, expectedMillis := range []int64{10, 10, 10, 1000, 1000} {
+		if err := newcomer.Errors[index]; err.Code != protocol.ErrorNoCapacity || err.RetryAfterMillis != expectedMillis {
+			t.Errorf("attempt %d got %+v, expected no-capacity with retryAfterMs %d", index+1, err, expectedMillis)
+		}
+	}
+}

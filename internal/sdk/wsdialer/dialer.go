@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"strings"
@@ -31,9 +32,11 @@ const (
 
 // Dialer implements sdk.Dialer.
 type Dialer struct {
-	// URLs come from ParseURLs. Attempts take them in turn, from FirstIndex.
+	// URLs come from ParseURLs. The first attempt takes that at FirstIndex.
 	URLs       []string
 	FirstIndex int
+	// KeepsOrder makes the later attempts follow the order of URLs, for a list that is sorted by distance.
+	KeepsOrder bool
 	// Post runs a callback on the client's event loop.
 	Post func(callback func())
 	// HTTPClient is nil for http.DefaultClient.
@@ -41,7 +44,9 @@ type Dialer struct {
 	// HandleError, if set, is called on the event loop with the cause of each HandleClose.
 	HandleError func(err error)
 
-	latest *connection
+	// urlOrder is the cycle of the attempts, as indexes of URLs.
+	urlOrder []int
+	latest   *connection
 }
 
 // ParseURLs converts the base URLs of gateways to the URLs of their signalling endpoints.
@@ -66,12 +71,27 @@ func isSupportedScheme(scheme string) bool {
 	return scheme == "http" || scheme == "https" || scheme == "ws" || scheme == "wss"
 }
 
+// selectURL cycles through the URLs after the first in a random order. In a common order, all clients of a failed
+// gateway would move to the same one, and double its load.
+func (d *Dialer) selectURL(attempt uint32) string {
+	if d.KeepsOrder {
+		return d.URLs[(d.FirstIndex+int(attempt)-1)%len(d.URLs)]
+	}
+	if d.urlOrder == nil {
+		d.urlOrder = []int{d.FirstIndex}
+		for _, offset := range rand.Perm(len(d.URLs) - 1) {
+			d.urlOrder = append(d.urlOrder, d.FirstIndex+1+offset)
+		}
+	}
+	return d.URLs[d.urlOrder[int(attempt-1)%len(d.URLs)]%len(d.URLs)]
+}
+
 // Dial implements sdk.Dialer.
 func (d *Dialer) Dial(attempt uint32, handler sdk.ConnectionHandler) sdk.Connection {
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &connection{cancel: cancel, leaveWritten: make(chan struct{})}
 	c.closeLeaveWritten, d.latest = sync.OnceFunc(func() { close(c.leaveWritten) }), c
-	endpoint := d.URLs[(d.FirstIndex+int(attempt)-1)%len(d.URLs)]
+	endpoint := d.selectURL(attempt)
 	go func() {
 		defer cancel()
 		defer c.closeLeaveWritten()

@@ -3,6 +3,7 @@ package wsdialer
 import (
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 
 	"github.com/coder/websocket"
@@ -36,4 +37,27 @@ func TestCloseAfterRefusalReportsNoError(t *testing.T) {
 	handleRefusal, handleClosure := <-posted, <-posted
 	handleRefusal()
 	handleClosure()
+}
+
+func TestClientsOfOneGatewaySpreadOverAllOthers(t *testing.T) {
+	const clientCount = 3000
+	urls, secondURLCounts := []string{"a", "b", "c", "d"}, map[string]int{}
+	for range clientCount {
+		dialer := &Dialer{URLs: urls, FirstIndex: len(urls) + 2}
+		var selected []string
+		for attempt := range uint32(2 * len(urls)) {
+			selected = append(selected, dialer.selectURL(attempt+1))
+		}
+		cycle := selected[:len(urls)]
+		if cycle[0] != "c" || !slices.Equal(slices.Sorted(slices.Values(cycle)), urls) || !slices.Equal(cycle, selected[len(urls):]) {
+			t.Fatalf("the attempts take %v, expected two equal cycles of %v that start with c", selected, urls)
+		}
+		secondURLCounts[cycle[1]]++
+	}
+	for _, url := range []string{"a", "b", "d"} {
+		// The bound is over 9 standard deviations below the mean.
+		if count := secondURLCounts[url]; count < clientCount/4 {
+			t.Errorf("%d of %d second attempts take %s, expected about a third", count, clientCount, url)
+		}
+	}
 }

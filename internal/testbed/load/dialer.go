@@ -21,7 +21,7 @@ func (h *host) newDialer() *gatewayDialer {
 		HTTPClient: config.network.newHTTPClient(h.member.Region), HandleError: func(err error) { h.loop.dialError = err },
 	}}
 	if len(cluster.Regions) > 0 {
-		dialer.URLs, dialer.FirstIndex = nil, 0
+		dialer.URLs, dialer.FirstIndex, dialer.KeepsOrder = nil, 0, true
 		for _, index := range cluster.ListGateways(h.member) {
 			path := cluster.GetRegionPath(h.member.Region, cluster.LocateInTurn(index).Region)
 			dialer.URLs = append(dialer.URLs, config.signallingURLs[index])
