@@ -98,6 +98,7 @@ func runBenchmark(ctx context.Context, o options) error {
 	if err != nil {
 		return err
 	}
+	total.printTimeline(&p)
 	return total.printVerdict(&p)
 }
 

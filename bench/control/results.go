@@ -28,10 +28,14 @@ type results struct {
 	// Latencies is keyed by measurement, and Failures by description.
 	Latencies map[string][]time.Duration
 	Failures  map[string]int
+	// MaxChatLatencies is keyed by the second in which the message was sent, counted from the plan's StartTime.
+	MaxChatLatencies map[int]time.Duration
 }
 
 func newResults() *results {
-	return &results{Latencies: map[string][]time.Duration{}, Failures: map[string]int{}}
+	return &results{
+		Latencies: map[string][]time.Duration{}, Failures: map[string]int{}, MaxChatLatencies: map[int]time.Duration{},
+	}
 }
 
 func (r *results) addLatency(name string, latency time.Duration) {
@@ -44,6 +48,25 @@ func (r *results) addResults(other results) {
 	}
 	for description, count := range other.Failures {
 		r.Failures[description] += count
+	}
+	for second, latency := range other.MaxChatLatencies {
+		r.addChatLatency(second, latency)
+	}
+}
+
+func (r *results) addChatLatency(second int, latency time.Duration) {
+	r.MaxChatLatencies[second] = max(r.MaxChatLatencies[second], latency)
+}
+
+// printTimeline tells periodic work in the servers from the effects of a phase.
+func (r *results) printTimeline(p *plan) {
+	fmt.Println("maximum chat latency of each second, in milliseconds")
+	for seconds := range slices.Chunk(slices.Sorted(maps.Keys(r.MaxChatLatencies)), 10) {
+		fmt.Printf("%s %3d s", p.getTime(time.Duration(seconds[0])*time.Second).UTC().Format(time.TimeOnly), seconds[0])
+		for _, second := range seconds {
+			fmt.Printf(" %4d", r.MaxChatLatencies[second].Milliseconds())
+		}
+		fmt.Println()
 	}
 }
 

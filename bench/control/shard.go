@@ -122,7 +122,9 @@ func (s *shard) handleEvent(event sdk.Event, seat int, joinOffset time.Duration)
 		if sendOffset, err := strconv.ParseInt(strings.TrimSpace(event.Data.Text), 10, 64); err != nil {
 			s.results.Failures["altered messages"]++
 		} else {
-			s.results.addLatency("chat "+s.plan.getPhase(time.Duration(sendOffset)), s.getOffset()-time.Duration(sendOffset))
+			latency := s.getOffset() - time.Duration(sendOffset)
+			s.results.addLatency("chat "+s.plan.getPhase(time.Duration(sendOffset)), latency)
+			s.results.addChatLatency(int(sendOffset/int64(time.Second)), latency)
 		}
 	case sdk.DataLost:
 		s.results.Failures["data gaps"]++
