@@ -13,8 +13,7 @@ const (
 	messageSegment = "messages/"
 	// MaxMessageOperations is the part of each roster transaction that is reserved for a MessageWrite.
 	MaxMessageOperations = 3
-	// MessagePageBytes of entries take about 4 ms to decode. Larger pages load a log sooner, and delay the loop's
-	// other work.
+	// MessagePageBytes of entries are read at a time. Larger pages load a log sooner, and delay the store's other replies.
 	MessagePageBytes = 256 << 10
 )
 

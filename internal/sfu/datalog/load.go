@@ -15,6 +15,9 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
+// maxLoadStepBytes of entries take about 1 ms to decode. A larger entry has a call of HandlePage to itself.
+const maxLoadStepBytes = 64 << 10
+
 // loader is the state of a Log between its pages.
 type loader struct {
 	// nextOffset starts the next page.
@@ -23,6 +26,8 @@ type loader struct {
 	lastMemberID protocol.MemberID
 	// clock is the latest known value of the log's clock. It does not run during the load.
 	clock time.Duration
+	// hasStarted is false in the first call of HandlePage, which shares its callback with the load of the roster.
+	hasStarted bool
 }
 
 // Open starts the log of the owner whose claim has committed header. status is from the previous owner, or zero.
@@ -30,7 +35,9 @@ type loader struct {
 func Open(header roster.Header, status wire.DataStatus, cache *PayloadCache) *Log {
 	return &Log{
 		room: header.Room, owner: header.Owner, position: header.Messages, pendingSequences: map[protocol.MemberID]uint32{},
-		loader:    &loader{header.Messages.StartOffset, protocol.MemberID(header.Version), status.Clock},
+		loader: &loader{
+			nextOffset: header.Messages.StartOffset, lastMemberID: protocol.MemberID(header.Version), clock: status.Clock,
+		},
 		cache:     cache,
 		retention: retention{endTime: status.RetentionEndTime},
 	}
@@ -41,9 +48,15 @@ func (l *Log) GetNextRead() store.Operation {
 	return roster.NewMessagePageRead(l.room, l.loader.nextOffset)
 }
 
-// HandlePage takes the entries of one page. It counts an undecodable one as lost, and returns the cause.
-func (l *Log) HandlePage(now eventloop.Time, page []store.Entry) (err error) {
-	for _, stored := range page {
+// HandlePage takes the first entries of page. The caller passes remaining, unless it is empty, to a call in a later
+// callback. An undecodable entry counts as lost, and err is the cause.
+func (l *Log) HandlePage(now eventloop.Time, page []store.Entry) (remaining []store.Entry, err error) {
+	mustAdvance, byteCount := l.loader.hasStarted, 0
+	l.loader.hasStarted = true
+	for index, stored := range page {
+		if byteCount += len(stored.Value); byteCount > maxLoadStepBytes && (index > 0 || !mustAdvance) {
+			return page[index:], err
+		}
 		switch {
 		case stored.Key == roster.GetMessageSummaryKey(l.room):
 			err = errors.Join(err, l.loadSummary(stored))
@@ -56,7 +69,7 @@ func (l *Log) HandlePage(now eventloop.Time, page []store.Entry) (err error) {
 	if l.loader.nextOffset += roster.MessagePageBytes; l.loader.nextOffset >= l.position.EndOffset {
 		l.finishLoad(now)
 	}
-	return err
+	return nil, err
 }
 
 func (l *Log) loadSummary(stored store.Entry) (err error) {

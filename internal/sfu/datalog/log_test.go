@@ -46,8 +46,26 @@ func (f *fixture) claim(status wire.DataStatus) {
 	f.header.Owner = roster.Grant{Address: "owner", Epoch: f.header.Owner.Epoch + 1}
 	f.log = Open(f.header, status, f.cache)
 	for page := f.read(store.Operation{Key: roster.GetMessageSummaryKey(room)}); !f.log.IsLoaded(); page = nil {
-		if err := f.log.HandlePage(f.now, append(page, f.read(f.log.GetNextRead())...)); err != nil {
+		f.loadPage(append(page, f.read(f.log.GetNextRead())...))
+	}
+}
+
+// loadPage checks that each call of HandlePage decodes at most maxLoadStepBytes, or one entry.
+func (f *fixture) loadPage(page []store.Entry) {
+	for {
+		remaining, err := f.log.HandlePage(f.now, page)
+		if err != nil {
 			f.t.Fatal(err)
+		}
+		decoded, byteCount := page[:len(page)-len(remaining)], 0
+		for _, stored := range decoded {
+			byteCount += len(stored.Value)
+		}
+		if len(decoded) > 1 && byteCount > maxLoadStepBytes {
+			f.t.Fatalf("HandlePage decoded %d entries of %d bytes, expected at most %d", len(decoded), byteCount, maxLoadStepBytes)
+		}
+		if page = remaining; len(page) == 0 {
+			return
 		}
 	}
 }

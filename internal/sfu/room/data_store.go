@@ -62,8 +62,16 @@ func (r *Room) openDataLog(previous roster.Header) {
 }
 
 func (r *Room) handleDataPage(page []store.Entry) {
-	if err := r.data.log.HandlePage(r.loop.Now(), page); err != nil {
+	if r.isClosed {
+		return
+	}
+	remaining, err := r.data.log.HandlePage(r.loop.Now(), page)
+	if err != nil {
 		r.logger.Error("stored data messages are undecodable, and count as lost", "error", err)
+	}
+	if len(remaining) > 0 {
+		r.loop.RunAfter(time.Microsecond, func() { r.handleDataPage(remaining) })
+		return
 	}
 	if !r.data.log.IsLoaded() {
 		r.readDataPage()
