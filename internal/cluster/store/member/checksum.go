@@ -16,10 +16,13 @@ import (
 const (
 	// checksumInterval is half of etcd's interval between commits of its database.
 	checksumInterval = 50 * time.Millisecond
-	// checksumPageSize bounds the memory of a scan, in keys.
-	checksumPageSize = 10_000
+	// checksumPageSize keys take under 1 ms to read. A page blocks writes to etcd's index, and occupies one core.
+	checksumPageSize = 500
 	// scrubInterval spaces the scans for damaged records that no client reads. Each takes about a second for 720,000 keys.
 	scrubInterval = 30 * time.Second
+	// A scrub leaves the cores to requests for scrubPause after each page. It stops pausing after maxScrubPacingTime,
+	// so that it ends before its revision is compacted.
+	scrubPause, maxScrubPacingTime = 4 * time.Millisecond, historyRetention / 2
 )
 
 var errDamagedDatabase = errors.New("the database is damaged")
@@ -59,9 +62,9 @@ func (i *instance) recordChecksums() {
 func (i *instance) followChanges(writer *recovery.CheckpointWriter) error {
 	stream := i.server.KV().NewWatchStream()
 	defer stream.Close()
-	checksum, savedRevision := &liveChecksum{revision: stream.Rev()}, int64(0)
-	var err error
-	if checksum.Checksum, err = i.computeChecksum(checksum.revision); err == nil {
+	checksum, savedRevision := &liveChecksum{Checksum: recovery.NewChecksum(), revision: stream.Rev()}, int64(0)
+	err := i.scanRecords(checksum.revision, 0, checksum.ApplyRecord)
+	if err == nil {
 		i.checksum.Store(checksum)
 		// An empty end that is not nil selects every key from the first on.
 		_, err = stream.Watch(context.Background(), 0, []byte{0}, []byte{}, checksum.revision+1)
@@ -86,32 +89,41 @@ func (i *instance) followChanges(writer *recovery.CheckpointWriter) error {
 	return err
 }
 
-func (i *instance) computeChecksum(revision int64) (*recovery.Checksum, error) {
-	checksum, options := recovery.NewChecksum(), mvcc.RangeOptions{Rev: revision, Limit: checksumPageSize}
+// scanRecords passes each key's record at revision to visit. It pauses between pages during the first pacingTime.
+func (i *instance) scanRecords(revision int64, pacingTime time.Duration, visit func(*mvccpb.KeyValue)) error {
+	startTime, options := time.Now(), mvcc.RangeOptions{Rev: revision, Limit: checksumPageSize}
 	for firstKey := "\x00"; ; {
 		page, err := i.server.KV().Range(context.Background(), []byte(firstKey), []byte{}, options)
 		if err != nil || len(page.KVs) == 0 {
-			return checksum, err
+			return err
 		}
 		for _, record := range page.KVs {
 			if string(record.Key) < firstKey {
-				return nil, fmt.Errorf("%w: key %q is out of order", errDamagedDatabase, record.Key)
+				return fmt.Errorf("%w: key %q is out of order", errDamagedDatabase, record.Key)
 			}
-			checksum.ApplyRecord(record)
+			visit(record)
 			firstKey = string(record.Key) + "\x00"
+		}
+		if time.Since(startTime) < pacingTime {
+			select {
+			case <-i.server.StoppingNotify():
+				return context.Canceled
+			case <-time.After(scrubPause):
+			}
 		}
 	}
 }
 
 // verifyDatabase reads every key, and compares the result with the checksum of the writes.
-func (i *instance) verifyDatabase() error {
+func (i *instance) verifyDatabase(pacingTime time.Duration) error {
 	expected := i.checkpoint.Load()
 	if expected == nil {
 		return nil
 	}
-	actual, err := i.computeChecksum(expected.Revision)
-	if err == nil && actual.Sum != expected.Sum {
-		return fmt.Errorf("%w: the checksum at revision %d is %#x, expected %#x", errDamagedDatabase, expected.Revision, actual.Sum, expected.Sum)
+	var sum uint32
+	err := i.scanRecords(expected.Revision, pacingTime, func(record *mvccpb.KeyValue) { sum += recovery.NewKeyChecksum(record).Sum })
+	if err == nil && sum != expected.Sum {
+		return fmt.Errorf("%w: the checksum at revision %d is %#x, expected %#x", errDamagedDatabase, expected.Revision, sum, expected.Sum)
 	}
 	return err
 }
@@ -123,7 +135,7 @@ func (i *instance) scrubDatabase() {
 		case <-i.server.StoppingNotify():
 			return
 		case <-time.After(scrubInterval):
-			if err := i.verifyDatabase(); errors.Is(err, errDamagedDatabase) {
+			if err := i.verifyDatabase(maxScrubPacingTime); errors.Is(err, errDamagedDatabase) {
 				i.damage.Store(&err)
 			}
 		}

@@ -100,7 +100,7 @@ func (i *instance) changeMembership(ctx context.Context, members []*membership.M
 		return nil
 	}
 	// The learner copies this database, and then deletes its own.
-	if err := i.verifyDatabase(); err != nil {
+	if err := i.verifyDatabase(0); err != nil {
 		return err
 	}
 	return i.admitLearner(ctx, findByAddress(members, waiting.Address), waiting)
