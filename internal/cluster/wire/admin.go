@@ -108,3 +108,8 @@ type Takeover struct {
 	PreviousOwner string             `json:"previousOwner"`
 	IsPlanned     bool               `json:"planned"`
 }
+
+// NewSupersededError returns the refusal that sends a client to another gateway.
+func NewSupersededError() *protocol.Error {
+	return protocol.NewUnavailableError("the room may have moved to a node that this gateway cannot reach")
+}

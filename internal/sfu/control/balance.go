@@ -28,7 +28,7 @@ func (n *Node) moveExcessRoom() {
 	var largest *ownedRoom
 	for _, r := range rooms {
 		target := r.standbys.GetMoveTarget()
-		if r.isHinted || r.takeoverTime != 0 || target == nil || !placement.IsWorthMoving(load, target.Peer.Load, r.participantCount) {
+		if r.isHinted || r.takeover.Time != 0 || target == nil || !placement.IsWorthMoving(load, target.Peer.Load, r.participantCount) {
 			continue
 		}
 		if largest == nil || r.participantCount > largest.participantCount {

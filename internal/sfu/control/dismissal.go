@@ -8,14 +8,11 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/sfu/detector"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
-	"github.com/curvato/steadycall/internal/sfu/session"
 )
 
 const (
 	// maxDismissedGrants bounds the grants that a node remembers to have been dismissed before it had opened them.
 	maxDismissedGrants = 1 << 14
-	// nominationTimeout is how long after a takeover a client may have followed it without this node's knowledge.
-	nominationTimeout = 2 * time.Second
 )
 
 // dismissals lets a node promise that it will never serve a room under a dropped grant.
@@ -69,7 +66,7 @@ func (n *Node) handleDismissal(dismissal *wire.Dismissal) {
 	if dismissal.Grant == n.newGrant(key.Epoch) {
 		if r := n.getRoom(key.Name, key.Epoch); r != nil {
 			if dismissal.Owner.Epoch < key.Epoch {
-				ack.FollowedSessions = r.listFollowedSessions()
+				ack.FollowedSessions = r.media.ListFollowedSessions()
 			}
 			r.yieldOwnership(dismissal.Owner)
 		} else if s := n.getStandbyRoom(key); s != nil {
@@ -105,29 +102,13 @@ func (r *ownedRoom) handleOwnDrop(owner roster.Grant) {
 	n.loop.RunAfter(detector.MaxBackoffPeriod, func() { n.handleDismissal(dismissal) })
 }
 
-// listFollowedSessions returns the sessions whose clients may have followed this node's takeover.
-func (r *ownedRoom) listFollowedSessions() (keys []mediaplane.SessionKey) {
-	isRecent := r.node.loop.Now().Sub(r.takeoverTime) < nominationTimeout
-	for _, m := range r.members.ListValues() {
-		if m.getSession() != nil && (m.getSession().IsNominated() || isRecent) {
-			keys = append(keys, session.NewKey(r.key, m.state))
-		}
-	}
-	return keys
-}
-
 func (n *Node) handleDismissalAck(ack *wire.DismissalAck) {
 	r := n.rooms.Get(ack.Room)
 	if r == nil || r.roster.GetWriter() == nil {
 		return
 	}
 	r.roster.HandleGrantEnd(ack.Grant)
-	// A client never returns to a lower epoch within a session.
-	for _, key := range ack.FollowedSessions {
-		if m := r.getSessionMember(key); m != nil {
-			m.replaceSession("the client has followed a standby that has lost its grant")
-		}
-	}
+	r.media.ReplaceFollowedSessions(ack.FollowedSessions)
 }
 
 // handleLocation takes the news of a room's owner from the process at address.

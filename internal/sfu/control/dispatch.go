@@ -106,33 +106,33 @@ func (n *Node) HandleEvent(event mediaplane.Event) {
 		n.workers.HandleStats(event)
 	case mediaplane.PathChanged:
 		if m := n.getSessionMember(event.Key); m != nil {
-			m.handlePathChange(event)
+			m.HandlePathChange(event)
 		} else if standby := n.getStandbyRoom(event.Key.Room); standby != nil {
 			standby.replica.HandlePathChange(event)
 		}
 	case mediaplane.NominationIgnored:
 		if m := n.getSessionMember(event.Key); m != nil {
-			m.handleIgnoredNomination()
+			m.HandleIgnoredNomination()
 		}
 	case mediaplane.ReplicaChanged:
 		if m := n.getSessionMember(event.Key); m != nil {
-			m.handleReplica(event.Replica)
+			m.HandleReplica(event.Replica)
 		}
 	case mediaplane.SlotsChanged:
 		if m := n.getSessionMember(event.Key); m != nil {
-			m.handleSlots(event.Slots)
+			m.HandleSlots(event.Slots)
 		}
 	case mediaplane.EncodingsChanged:
 		if m := n.getSessionMember(event.Key); m != nil {
-			m.getSession().SendEncodings(event.Encodings)
+			m.HandleEncodings(event.Encodings)
 		}
 	case mediaplane.SpeakersChanged:
 		if room := n.getRoom(event.Room.Name, event.Room.Epoch); room != nil {
-			room.handleSpeakers(event.Speakers)
+			room.media.HandleSpeakers(event.Speakers)
 		}
 	case mediaplane.AbsenceProbed:
 		if m := n.getSessionMember(event.Key); m != nil {
-			m.handleAbsenceProbe(event)
+			m.HandleAbsenceProbe(event)
 		}
 	case mediaplane.StrayAudio:
 		n.relayStrayAudio(event)

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/registry"
@@ -52,7 +51,7 @@ func (r *ownedRoom) advanceMove() {
 		return
 	}
 	// The wait in this node's own restart queue is not held against a client.
-	if r.move.target == nil && slices.ContainsFunc(r.members.ListValues(), func(m *member) bool { return m.getSession() != nil && m.getSession().IsRestartQueued() }) {
+	if r.move.target == nil && r.media.HasQueuedRestart() {
 		r.move.startTime = r.node.loop.Now()
 	}
 	age := r.node.loop.Now().Sub(r.move.startTime)
@@ -68,10 +67,8 @@ func (r *ownedRoom) advanceMove() {
 	if link != r.move.target && !link.HasHistory() && r.canAwaitHistory() {
 		return
 	}
-	for _, m := range r.members.ListValues() {
-		if link != r.move.target && age < protectionTimeout && m.getSession() != nil && (!link.HasChecked(m.state) || len(m.state.Session.PreviousICE) > 0) {
-			return
-		}
+	if link != r.move.target && age < protectionTimeout && !r.media.IsReadyToMove(link) {
+		return
 	}
 	if r.move.target == nil && (r.isMovePostponed(link) || r.move.isOptional && r.isOptionalMovePostponed(link)) {
 		r.abortMove()
@@ -121,6 +118,14 @@ func (n *Node) Drain(done func()) {
 	n.drain.callbacks = append(n.drain.callbacks, done)
 }
 
+// getDrainTime returns when the drain started, or 0.
+func (n *Node) getDrainTime() eventloop.Time {
+	if n.drain == nil {
+		return 0
+	}
+	return n.drain.startTime
+}
+
 func (n *Node) startDrain() {
 	if n.drain == nil {
 		n.logger.Info("drain started", "rooms", n.rooms.GetCount(), "standbyRooms", n.standbyRooms.GetCount())
@@ -130,7 +135,7 @@ func (n *Node) startDrain() {
 		}
 		// A session that connects before the next tick must know of the new term.
 		for _, r := range n.rooms.ListValues() {
-			r.updateBeaconProof()
+			r.media.UpdateBeaconProof()
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/sfu/detector"
@@ -24,7 +23,7 @@ func (r *ownedRoom) isMovePostponed(target *replication.Link) bool {
 	if d == nil || len(d.callbacks) > 0 && n.loop.Now().Sub(d.startTime) >= maxPostponement {
 		return false
 	}
-	hasMedia := !n.mediaPath.IsSilent() && r.hasClientKnownTo(target)
+	hasMedia := !n.mediaPath.IsSilent() && r.media.HasClientKnownTo(target)
 	if n.mediaPath.HasFault() || n.isUnserved() || n.storePath.isIsolated || !hasMedia && (len(d.callbacks) > 0 || !r.mayHaveClientOutage()) {
 		return false
 	}
@@ -34,23 +33,14 @@ func (r *ownedRoom) isMovePostponed(target *replication.Link) bool {
 // isOptionalMovePostponed reports whether a move for capacity waits, because this node carries the room's media and target reaches none of its clients.
 func (r *ownedRoom) isOptionalMovePostponed(target *replication.Link) bool {
 	n := r.node
-	return !n.mediaPath.IsSilent() && !n.mediaPath.HasFault() && r.hasClientKnownTo(target) && !n.peers.CanReachAnyClient(target.Address)
+	return !n.mediaPath.IsSilent() && !n.mediaPath.HasFault() && r.media.HasClientKnownTo(target) && !n.peers.CanReachAnyClient(target.Address)
 }
 
 // mayHaveClientOutage reports whether a member has lost its media on this node, and may return with it.
 // The node's last acknowledgement limits that to room.MemberTimeout, since a member with only signalling never times out.
 func (r *ownedRoom) mayHaveClientOutage() bool {
 	n := r.node
-	return n.mediaPath.GetAcknowledgementAge() < room.MemberTimeout && slices.ContainsFunc(r.members.ListValues(), func(m *member) bool {
-		return m.negotiator.GetConnectTime() != 0 && (n.mediaPath.IsSilent() || !m.isConnected())
-	})
-}
-
-// hasClientKnownTo reports whether some member is connected, and has answered an offer that lists the standby.
-func (r *ownedRoom) hasClientKnownTo(link *replication.Link) bool {
-	return slices.ContainsFunc(r.members.ListValues(), func(m *member) bool {
-		return m.isConnected() && (link.CanReach(m.state) || m.getSession().IsListed(link.Epoch) && m.state.Session.ICE.RemoteUsername != "")
-	})
+	return n.mediaPath.GetAcknowledgementAge() < room.MemberTimeout && r.media.HasLostClient()
 }
 
 // checkClientsOfDrainingOwner obtains the acknowledgement that the owner awaits, on a node with little traffic of its own.

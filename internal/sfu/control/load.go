@@ -17,14 +17,6 @@ func (n *Node) startScheduler() {
 		MaxParticipants: n.config.MaxParticipants, EgressLimit: n.config.EgressLimit,
 	})
 	n.restarts = scheduler.NewRestartQueue(n.loop, n.config.Workers.GetCount(), (*session.Session).RestartIfNeeded)
-	n.starts = scheduler.NewStartQueue(n.workers, scheduler.StartHandlers[*member]{
-		NeedsSession: (*member).needsFirstSession, StartSession: (*member).startSession, HandleBacklog: n.handleSurge,
-	})
-}
-
-// needsFirstSession is false for a detached member, which is queued again when it attaches.
-func (m *member) needsFirstSession() bool {
-	return !m.room.isClosed && m.room.members.Get(m.state.Record.ID) == m && m.GetConnection() != nil && m.getSession() == nil
 }
 
 func (n *Node) handleSurge() {

@@ -26,6 +26,7 @@ import (
 	"github.com/curvato/steadycall/internal/sfu/replication"
 	"github.com/curvato/steadycall/internal/sfu/room"
 	"github.com/curvato/steadycall/internal/sfu/scheduler"
+	"github.com/curvato/steadycall/internal/sfu/section"
 	"github.com/curvato/steadycall/internal/sfu/session"
 )
 
@@ -86,7 +87,6 @@ type Node struct {
 	peers       *replication.Peers
 	payloads    *replication.Payloads
 	restarts    *scheduler.RestartQueue[*session.Session]
-	starts      *scheduler.StartQueue[*member]
 	bursts      scheduler.BurstMeter
 
 	rooms        sorted.Map[string, *ownedRoom]
@@ -99,13 +99,12 @@ type Node struct {
 	archive      *generation.Archive
 	dismissals   dismissals
 	rosters      *room.Service
+	sections     *section.Service
 	// participantCount, reservedCount and hintedCount are the sums over rooms, and replicatedCount is reservedCount for those with a standby.
 	participantCount, reservedCount, hintedCount, replicatedCount int
 	growth                                                        placement.GrowthForecast
 
 	maintenanceTimer *eventloop.Timer
-	// inputTime is that of the latest message from any process, and gatewayInputTime that of the latest from a gateway.
-	inputTime, gatewayInputTime eventloop.Time
 	// gatewayLossTime is when no gateway last reached this node, and servedTime when it was
 	// last not alone in that. Both are on the monitor's running clock.
 	gatewayLossTime, servedTime eventloop.RunningTime
@@ -120,7 +119,6 @@ type Node struct {
 	// unreliableUntil ends the detector.UnreliablePeriod after this node last lost a room unplanned.
 	unreliableUntil eventloop.Time
 	refusalCount    uint64
-	rejoinCount     uint64
 }
 
 // New starts a Node, which registers itself in the store.
@@ -152,6 +150,14 @@ func New(config Config) *Node {
 		Loop: n.loop, Monitor: n.monitor, Network: config.Network, Registry: n.registry, Random: config.Random,
 		Zone: config.Zone, ListGateways: n.gateways.Describe,
 	}
+	n.sections = section.NewService(section.Config{
+		Loop: n.loop, Random: config.Random, Candidates: config.Candidates, Fingerprint: config.Fingerprint,
+		Workers: n.workers, Restarts: n.restarts, HandleBacklog: n.handleSurge,
+		RecordStart: func() { n.bursts.RecordStart(n.loop.Now(), config.Workers.GetCount()) },
+		Monitor:     n.monitor, Cluster: n.cluster, MediaPath: n.mediaPath, GetDrainTime: n.getDrainTime,
+		GetSuspicionTime: func() eventloop.RunningTime { return n.renewer.GetSuspicionTime() },
+		Store:            n.store.GetUnguarded(), IsStoreFailing: n.storePath.isFailing,
+	})
 	n.maintenanceTimer = n.loop.RunAfter(maintenanceInterval, n.runMaintenance)
 	n.startLookups()
 	return n
@@ -171,8 +177,8 @@ func (n *Node) runMaintenance() {
 		room.standbys.CheckStandbys()
 		room.roster.AdvanceEnforcement()
 		room.advanceMove()
-		room.checkSupersession()
-		room.reclaimClients()
+		room.media.CheckSupersession()
+		room.media.ReclaimClients()
 	}
 	switch {
 	case n.drain != nil:
@@ -206,9 +212,9 @@ func (n *Node) getRoom(name string, epoch profile.Epoch) *ownedRoom {
 	return nil
 }
 
-func (n *Node) getSessionMember(key mediaplane.SessionKey) *member {
+func (n *Node) getSessionMember(key mediaplane.SessionKey) *section.Member {
 	if room := n.getRoom(key.Room.Name, key.Room.Epoch); room != nil {
-		return room.getSessionMember(key)
+		return room.media.GetSessionMember(key)
 	}
 	return nil
 }
@@ -248,4 +254,22 @@ func (n *Node) yieldRoom(name string, owner roster.Grant) {
 	if standby := n.standbyRooms.Get(name); standby != nil && owner.Epoch > standby.owner.Epoch {
 		standby.close()
 	}
+}
+
+// handleTick runs every liveness.TickInterval.
+func (n *Node) handleTick() {
+	n.checkOwners()
+	n.checkSizeLimits()
+	for _, r := range n.rooms.ListValues() {
+		r.media.UpdateBeaconProof()
+	}
+}
+
+// recordInput notes a message from the process at address.
+func (n *Node) recordInput(address string) {
+	peer := n.monitor.GetPeer(address)
+	if peer != nil {
+		peer.InputTime = n.loop.Now()
+	}
+	n.sections.RecordInput(peer == nil && n.gateways.Get(address) != nil)
 }

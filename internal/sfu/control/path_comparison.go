@@ -34,8 +34,8 @@ func (n *Node) mayLoseMediaToLoad() bool {
 
 func (n *Node) iterateConnectedClients(yield func(*mediaplane.Replica) bool) {
 	for r := range n.rooms.IterateValues() {
-		for m := range r.members.IterateValues() {
-			if replica := m.state.Session.Replica; replica != nil && m.isConnected() && !yield(replica) {
+		for state := range r.media.IterateConnected() {
+			if replica := state.Session.Replica; replica != nil && !yield(replica) {
 				return
 			}
 		}
@@ -50,10 +50,10 @@ func (n *Node) listOwnedPaths() (rooms [][]detector.PathTarget) {
 		}
 		link := links[n.mediaPath.GetStandbyIndex(len(links))]
 		var targets []detector.PathTarget
-		for m := range r.members.IterateValues() {
-			if m.isConnected() && link.CanReach(m.state) {
-				standbyKey := session.NewKey(mediaplane.RoomKey{Name: r.key.Name, Epoch: link.Epoch}, m.state)
-				targets = append(targets, detector.PathTarget{Key: session.NewKey(r.key, m.state), StandbyKey: standbyKey, Identity: m.state.Record.Identity})
+		for state := range r.media.IterateConnected() {
+			if link.CanReach(state) {
+				standbyKey := session.NewKey(mediaplane.RoomKey{Name: r.key.Name, Epoch: link.Epoch}, state)
+				targets = append(targets, detector.PathTarget{Key: session.NewKey(r.key, state), StandbyKey: standbyKey, Identity: state.Record.Identity})
 			}
 		}
 		rooms = append(rooms, targets)

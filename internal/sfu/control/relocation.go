@@ -107,7 +107,7 @@ func (n *Node) relocateRooms() {
 		return
 	}
 	for _, r := range n.rooms.ListValues() {
-		if r.takeoverTime == 0 && !r.isRecovered || r.participantCount == 0 || r.hasJustMoved() || r.isRelocating() || r.roster.GetWriter() == nil {
+		if r.takeover.Time == 0 && !r.isRecovered || r.participantCount == 0 || r.hasJustMoved() || r.isRelocating() || r.roster.GetWriter() == nil {
 			continue
 		}
 		r.startRelocation(func(load wire.Load) bool {

@@ -55,7 +55,7 @@ func (n *Node) handleReplicationAck(ack *wire.ReplicationAck) {
 	}
 	result := link.HandleAck(ack)
 	if result.IsFirst {
-		r.addStandbysToSessions()
+		r.media.AddStandbysToSessions()
 	}
 	if result.IsHandoverRefused && r.move != nil && r.move.target == link {
 		r.abortMove()
@@ -64,18 +64,7 @@ func (n *Node) handleReplicationAck(ack *wire.ReplicationAck) {
 
 func (n *Node) handleStandbyPath(path *wire.StandbyPath) {
 	if link := n.getStandbyLink(path.Key.Room.Name, path.Key.Room.Epoch); link != nil {
-		if m := n.rooms.Get(path.Key.Room.Name).getSessionMember(path.Key); m != nil {
-			link.HandlePath(path)
-			m.getSession().ReleaseNominationIfChecked()
-		}
-	}
-}
-
-func (r *ownedRoom) addStandbysToSessions() {
-	for _, member := range r.members.ListValues() {
-		if member.getSession() != nil {
-			member.getSession().AddStandbys()
-		}
+		n.rooms.Get(path.Key.Room.Name).media.HandleStandbyPath(link, path)
 	}
 }
 
@@ -95,21 +84,9 @@ func (r replicatedRoom) GetReservedCount() int       { return r.reservedCount }
 func (r replicatedRoom) HasWaitingRestriction() bool { return r.roster.HasWaitingRestriction() }
 
 func (r replicatedRoom) GetMember(id protocol.MemberID) *wire.MemberState {
-	if m := r.members.Get(id); m != nil {
-		return m.state
-	}
-	return nil
+	return r.media.GetState(id)
 }
-
-func (r replicatedRoom) IterateMembers() iter.Seq[*wire.MemberState] {
-	return func(yield func(*wire.MemberState) bool) {
-		for m := range r.members.IterateValues() {
-			if !yield(m.state) {
-				return
-			}
-		}
-	}
-}
+func (r replicatedRoom) IterateMembers() iter.Seq[*wire.MemberState] { return r.media.IterateStates() }
 
 func (r replicatedRoom) GetMove() replication.Move {
 	if r.move == nil {
@@ -123,7 +100,7 @@ func (r replicatedRoom) NewMessage() *wire.Replication {
 	return &wire.Replication{
 		Room: r.key.Name, Owner: n.newGrant(r.key.Epoch), RosterVersion: r.roster.GetVersion(), ReservedCount: r.reservedCount,
 		HintLifetime: r.getHintLifetime(), IsDamped: now < r.dampedUntil, IsDraining: n.drain != nil,
-		LastSerial: r.lastSerial, SendTime: int64(now), Data: r.roster.GetDataStatus(),
+		LastSerial: r.media.GetLastSerial(), SendTime: int64(now), Data: r.roster.GetDataStatus(),
 	}
 }
 
@@ -131,11 +108,7 @@ func (r replicatedRoom) NeedsStandbys() bool {
 	return r.participantCount > 0 || r.reservation.isPending || r.roster.HasStateToKeep()
 }
 
-func (r replicatedRoom) HandleDrop(link *replication.Link) {
-	r.roster.Broadcast(protocol.ServerMessage{Revoke: &protocol.Revoke{Epoch: uint32(link.Epoch)}})
-	// Pass any serial that the previous standby issued, in case it took over and died unnoticed.
-	r.lastSerial = max(r.lastSerial, uint64(link.Epoch)<<serialBits|1<<(serialBits-1))
-}
+func (r replicatedRoom) HandleDrop(link *replication.Link) { r.media.HandleStandbyDrop(link.Epoch) }
 
 func (r replicatedRoom) HandleAppointment() {
 	if r.move != nil && !slices.Contains(r.standbys.ListLinks(), r.move.target) {

@@ -5,15 +5,13 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
-	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/wire"
-	"github.com/curvato/steadycall/internal/media/beacon"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/detector"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/sfu/replication"
 	"github.com/curvato/steadycall/internal/sfu/room"
-	"github.com/curvato/steadycall/internal/sfu/session"
+	"github.com/curvato/steadycall/internal/sfu/section"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -28,37 +26,25 @@ const (
 	maxReplicationLag = 500 * time.Millisecond
 	// emptyTimeout is how long an empty room keeps its owner, for a member who reloads the page.
 	emptyTimeout = 5 * time.Second
-	// serialBits is the width of the counter in session IDs. The
-	// epoch above it makes them rise across owners without a write to the store.
-	serialBits = 30
 )
 
 // ownedRoom is a room that this node owns. It connects the roster to the members' media, the standbys and the node's load.
 type ownedRoom struct {
-	node   *Node
-	key    mediaplane.RoomKey
-	logger *slog.Logger
-	roster *room.Room
-	// members holds the media side of each member.
-	members     sorted.Map[protocol.MemberID, *member]
-	speakers    speakerList
-	lastSerial  uint64
-	claimProbe  claimProbe
-	beaconProof beaconProof
-	sizeLimit   roomSizeLimit
-	// isRecovered means that the room was claimed with members and without a replica, and isReclaiming that reclaimClients awaits its write.
-	isRecovered, isReclaiming bool
-
-	sessionConfig *session.Config
-	standbys      *replication.Group
-	move          *move
+	node     *Node
+	key      mediaplane.RoomKey
+	logger   *slog.Logger
+	roster   *room.Room
+	media    *section.Section
+	standbys *replication.Group
+	move     *move
 	// relocation is nil unless this node lacks the capacity for the room.
 	relocation *relocation
-	// previousOwner is the address from which the room was taken at takeoverTime.
-	previousOwner string
-	takeoverTime  eventloop.Time
-	isFromDrain   bool
-	dampedUntil   eventloop.Time
+	// takeover is zero unless the room has come from a replica.
+	takeover section.Takeover
+	// isRecovered means that it was claimed with members and without one.
+	isRecovered bool
+	sizeLimit   detector.RoomSizeLimit
+	dampedUntil eventloop.Time
 
 	// participantCount, reservedCount, hintedCount and replicatedCount are the room's part of the node's sums.
 	participantCount, reservedCount, hintedCount, replicatedCount int
@@ -75,12 +61,11 @@ type ownedRoom struct {
 func (n *Node) addRoom(key mediaplane.RoomKey) *ownedRoom {
 	r := &ownedRoom{
 		node: n, key: key, logger: n.logger.With("room", key.Name, "epoch", key.Epoch),
-		lastSerial:    uint64(key.Epoch) << serialBits,
 		growthEndTime: n.loop.Now().Add(growthPeriod), occupiedTime: n.loop.Now(),
 	}
 	r.standbys = r.newStandbyGroup()
 	r.roster = n.rosters.NewRoom(key.Name, key.Epoch, r.logger, roomHost{r}, r.standbys)
-	r.sessionConfig = r.newSessionConfig()
+	r.media = section.New(n.sections, key, r.logger, r.roster, r.standbys)
 	r.timer = n.loop.RunAfter(roomTickInterval, r.runTick)
 	n.rooms.Put(key.Name, r)
 	return r
@@ -93,14 +78,13 @@ func (n *Node) openClaimedRoom(previous roster.Header, grant roster.Grant, write
 	if previous.MemberCount > 0 {
 		r.logger.Warn("room recovered without its standby", "previousOwner", previous.Owner.Address)
 		n.takeovers.addTakeover(Takeover{Time: n.loop.GetWallTime(), Room: r.key.Name, Epoch: r.key.Epoch, PreviousOwner: previous.Owner.Address})
-		// The term must not start after the offers of the new sessions, as it would at the next tick.
-		r.beaconProof.clusterTerm.Extend(n.inputTime, beacon.MaxProofGap)
+		r.media.ExtendClusterTerm()
 		r.isRecovered = true
 		r.announceOwnership()
 	}
 	r.installWriter(previous, writer)
 	if previous.MemberCount > 0 {
-		r.awaitSenders()
+		r.media.AwaitSenders()
 	}
 	return r
 }
@@ -188,9 +172,7 @@ func (r *ownedRoom) runTick() {
 	r.updateCounts()
 	r.roster.RunTick()
 	r.standbys.SendChanges()
-	if r.speakers.reported != nil {
-		r.reportSpeakers()
-	}
+	r.media.RunTick()
 	r.roster.VerifyOwnership()
 	if !r.roster.IsEmpty() {
 		r.occupiedTime = now
@@ -236,13 +218,11 @@ func (r *ownedRoom) close(owner roster.Grant, closeDelay time.Duration) {
 	r.isClosed = true
 	r.timer.Stop()
 	r.roster.Close()
+	r.media.Close()
 	r.archiveRoster()
 	r.standbys.Close(owner)
 	r.updateCounts()
 	n.rooms.Delete(r.key.Name)
-	for _, member := range r.members.ListValues() {
-		member.negotiator.Stop()
-	}
 	n.gateways.SendToAll(&wire.Envelope{Location: &wire.Location{Room: r.key.Name, Owner: owner, DeniedEpoch: r.key.Epoch}})
 	if closeDelay == 0 {
 		r.sendCommand(mediaplane.CloseRoom{Room: r.key})
@@ -258,40 +238,30 @@ func (r *ownedRoom) newLocationEnvelope() *wire.Envelope {
 
 func (r *ownedRoom) announceOwnership() { r.node.gateways.SendToAll(r.newLocationEnvelope()) }
 
+// announceClaim has the gateways tell previousOwner of this node's committed claim, unless it has handed the room over.
+func (r *ownedRoom) announceClaim(previousOwner roster.Grant) {
+	if r.takeover.PreviousOwner != "" || r.isRecovered {
+		envelope := r.newLocationEnvelope()
+		envelope.Location.PreviousOwner = previousOwner
+		r.node.gateways.SendToAll(envelope)
+	}
+}
+
 func (r *ownedRoom) sendLocation(address string) { r.node.send(address, r.newLocationEnvelope()) }
 
 func (r *ownedRoom) sendCommand(command mediaplane.Command) {
 	r.node.workers.SendCommand(command)
 }
 
-func (r *ownedRoom) allocateSerial() uint64 {
-	r.lastSerial++
-	return r.lastSerial
-}
-
-// getSessionMember returns the member whose present session has key, or nil.
-func (r *ownedRoom) getSessionMember(key mediaplane.SessionKey) *member {
-	if member := r.members.Get(key.MemberID); member != nil && member.getSession() != nil && member.state.Session.ID == key.SessionID {
-		return member
-	}
-	return nil
-}
-
 // roomHost implements room.Host.
 type roomHost struct{ room *ownedRoom }
 
 func (h roomHost) AddMember(id protocol.MemberID, entry *room.Member) room.Media {
-	m := &member{Member: entry, room: h.room, state: entry.GetState()}
-	m.negotiator = session.NewNegotiator(h.room.sessionConfig, sessionMember{m}, m.state)
-	h.room.members.Put(id, m)
-	return memberMedia{m}
+	return h.room.media.AddMember(id, entry)
 }
 
 func (h roomHost) HandleUnreplicatedMember(id protocol.MemberID, isResuming bool) {
-	if isResuming {
-		h.room.awaitNewSession(id)
-	}
-	h.room.handleUnreplicatedMember(id)
+	h.room.media.HandleUnreplicatedMember(id, isResuming)
 }
 
 func (h roomHost) HandleCountChange() { h.room.updateCounts() }

@@ -93,22 +93,22 @@ func (n *Node) GetStatus() Status {
 		IsReady:        n.isRegistered() && n.drain == nil && !n.storePath.isIsolated && !n.isUnserved() && !n.mediaPath.IsOutOfService(),
 		IsDraining:     n.drain != nil, ParticipantCount: n.participantCount, Load: n.getLoad(), CPUUtilization: n.workers.GetUsage().Utilization,
 		TakeoverCount: n.takeovers.takeoverCount, HandoverCount: n.takeovers.handoverCount,
-		RefusalCount: n.refusalCount, RejoinCount: n.rejoinCount, EventCounters: n.rosters.GetEventCounters(),
+		RefusalCount: n.refusalCount, RejoinCount: n.sections.GetRejoinCount(), EventCounters: n.rosters.GetEventCounters(),
 		RecentTakeovers: slices.Clone(n.takeovers.recent), Workers: n.workers.ListReplies(),
 	}
 	for _, room := range n.rooms.ListValues() {
 		roomStatus := RoomStatus{
-			Name: room.key.Name, Epoch: room.key.Epoch, OwnerAddress: n.self.Address, ParticipantCount: room.members.GetCount(),
+			Name: room.key.Name, Epoch: room.key.Epoch, OwnerAddress: n.self.Address, ParticipantCount: room.media.GetMemberCount(),
 			RosterVersion: room.roster.GetVersion(),
 		}
 		if link := room.standbys.GetLiveLink(); link != nil {
 			roomStatus.StandbyAddress = link.Address
 		}
-		for _, member := range room.members.ListValues() {
-			if !member.state.Record.IsSignallingOnly {
+		for state := range room.media.IterateStates() {
+			if !state.Record.IsSignallingOnly {
 				roomStatus.MediaCount++
 			}
-			if member.isProtected() {
+			if room.standbys.IsProtected(state) {
 				roomStatus.ProtectedCount++
 			}
 		}

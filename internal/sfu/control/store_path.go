@@ -104,7 +104,7 @@ func (p *storePath) giveUpRooms() {
 		case target != nil && !target.Peer.Load.IsStoreUnreachable:
 			r.move = &move{startTime: n.loop.Now()}
 			r.advanceMove()
-		case isOverdue || r.members.GetCount() == 0:
+		case isOverdue || r.media.GetMemberCount() == 0:
 			r.yieldOwnership(roster.Grant{})
 		}
 	}

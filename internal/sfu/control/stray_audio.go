@@ -15,11 +15,6 @@ func (n *Node) relayStrayAudio(audio mediaplane.StrayAudio) {
 
 func (n *Node) handleStrayAudio(audio mediaplane.StrayAudio) {
 	if link := n.getStandbyLink(audio.Key.Room.Name, audio.Key.Room.Epoch); link != nil {
-		r := n.rooms.Get(audio.Key.Room.Name)
-		audio.Key.Room = r.key
-		r.sendCommand(audio)
-		if m := r.members.Get(audio.Key.MemberID); m != nil && m.getSession() != nil && m.state.Session.ID == audio.Key.SessionID {
-			m.getSession().HandleStrayAudio()
-		}
+		n.rooms.Get(audio.Key.Room.Name).media.HandleStrayAudio(audio)
 	}
 }

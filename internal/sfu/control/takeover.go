@@ -15,8 +15,6 @@ const (
 	// room then uses the longer takeover timeout for dampedPeriod.
 	needlessTakeoverWindow = time.Second
 	dampedPeriod           = 30 * time.Second
-	// serialJump passes the serials that a superseded owner may still issue.
-	serialJump = 1 << 20
 )
 
 // isCheckable reports whether the member has answered an offer that lists this node, and is expected to answer its checks.
@@ -37,24 +35,23 @@ func (s *standbyRoom) promote(isPlanned bool) {
 	if status.HintLifetime > 0 {
 		r.isHinted, r.growthEndTime = true, status.ReceiveTime.Add(status.HintLifetime)
 	}
-	r.lastSerial = max(r.lastSerial, status.LastSerial+serialJump)
 	if status.OtherStandby != nil && !status.IsSecond {
 		r.standbys.Adopt(*status.OtherStandby)
 	}
-	r.takeoverTime, r.isFromDrain = now, isPlanned && status.IsDraining
-	r.sessionConfig.Takeover = session.Takeover{Time: now, IsDrain: r.isFromDrain}
+	r.takeover.Time, r.takeover.IsDrain = now, isPlanned && status.IsDraining
 	if !isPlanned {
-		r.previousOwner, r.sessionConfig.Takeover.FailureTime = s.owner.Address, s.watch.peer.AnsweredTime
+		r.takeover.PreviousOwner, r.takeover.FailureTime = s.owner.Address, s.watch.peer.AnsweredTime
 		n.bursts.RecordTakeover(now, s.replica.GetMemberCount())
 	}
+	r.media.Inherit(r.takeover, status.LastSerial)
 	for _, state := range s.replica.ListMembers() {
 		r.roster.InheritMember(state)
-		r.members.Get(state.Record.ID).negotiator.Inherit(s.owner.Epoch)
+		r.media.GetMember(state.Record.ID).Inherit(s.owner.Epoch)
 	}
 	n.handleSurge()
 	r.sendCommand(mediaplane.PromoteRoom{Room: s.key})
-	r.updateBeaconProof()
-	r.awaitSenders()
+	r.media.UpdateBeaconProof()
+	r.media.AwaitSenders()
 	r.updateCounts()
 	r.standbys.SendChanges()
 	r.announceOwnership()
@@ -65,11 +62,11 @@ func (s *standbyRoom) promote(isPlanned bool) {
 	r.claimHeader()
 	n.loop.RunAfter(session.SettleDelay, func() {
 		if !r.isClosed {
-			r.addStandbysToSessions()
+			r.media.AddStandbysToSessions()
 		}
 	})
 	n.takeovers.addTakeover(Takeover{Time: n.loop.GetWallTime(), Room: s.key.Name, Epoch: s.key.Epoch, PreviousOwner: s.owner.Address, IsPlanned: isPlanned})
-	r.logger.Info("room taken over", "previousOwner", s.owner.Address, "planned", isPlanned, "members", r.members.GetCount())
+	r.logger.Info("room taken over", "previousOwner", s.owner.Address, "planned", isPlanned, "members", r.media.GetMemberCount())
 }
 
 // claimHeader commits a takeover, and repeats until the store answers. A grant that the header
@@ -123,7 +120,7 @@ func (n *Node) handlePeerReply(address string, load wire.Load) {
 		return
 	}
 	for _, r := range n.rooms.ListValues() {
-		if r.previousOwner == address && now.Sub(r.takeoverTime) <= needlessTakeoverWindow {
+		if r.takeover.PreviousOwner == address && now.Sub(r.takeover.Time) <= needlessTakeoverWindow {
 			r.dampedUntil = now.Add(dampedPeriod)
 		}
 	}

@@ -114,15 +114,10 @@ func (m *Member) bindProvisionally(a *attachment) {
 	case !hasLaterSession && !m.hasOtherHistory(request.Cursor.RosterVersion):
 		m.bindAttachment(a)
 	case r.service.config.IsStoreFailing():
-		a.Refuse(NewSupersededError())
+		a.Refuse(wire.NewSupersededError())
 	default:
 		r.loop.RunAfter(provisionalDelay, func() { m.bindProvisionally(a) })
 	}
-}
-
-// NewSupersededError returns the refusal that sends a client to another gateway.
-func NewSupersededError() *protocol.Error {
-	return protocol.NewUnavailableError("the room may have moved to a node that this gateway cannot reach")
 }
 
 // confirmAttachment sends the Joined that a commit has justified.

@@ -1,4 +1,4 @@
-package control
+package section
 
 import (
 	"slices"
@@ -14,25 +14,25 @@ const reclaimDelay = 6 * time.Second
 
 // isReclaimable reports whether the member is attached, its media stopped when a lost standby
 // could take over, and its own link works: it answers ICE checks, or has connected to a gateway since.
-func (m *member) isReclaimable() bool {
-	a, s, now := m.GetConnection(), m.getSession(), m.room.node.loop.Now()
-	if a == nil || s == nil || !s.IsOffline() || m.departureTime <= s.GetStartTime() || now.Sub(m.departureTime) < reclaimDelay {
+func (m *Member) isReclaimable() bool {
+	connection, current, now := m.entry.GetConnection(), m.getSession(), m.section.loop.Now()
+	if connection == nil || current == nil || !current.IsOffline() || m.departureTime <= current.GetStartTime() || now.Sub(m.departureTime) < reclaimDelay {
 		return false
 	}
 	// After an outage of its own, a client's media trails its resume.
-	return s.IsPathAlive() || a.ArrivalTime > m.departureTime && now.Sub(a.ArrivalTime) >= 2*returnTimeout
+	return current.IsPathAlive() || connection.ArrivalTime > m.departureTime && now.Sub(connection.ArrivalTime) >= 2*returnTimeout
 }
 
-// reclaimClients replaces the sessions of such clients once they are attached, and a write has shown that this node is the owner.
-func (r *ownedRoom) reclaimClients() {
-	if r.roster.GetWriter() == nil || r.isReclaiming || r.standbys.GetLossTime() == 0 || !slices.ContainsFunc(r.members.ListValues(), (*member).isReclaimable) {
+// ReclaimClients replaces the sessions of such clients once they are attached, and a write has shown that this node is the owner.
+func (s *Section) ReclaimClients() {
+	if s.roster.GetWriter() == nil || s.isReclaiming || s.standbys.GetLossTime() == 0 || !slices.ContainsFunc(s.members.ListValues(), (*Member).isReclaimable) {
 		return
 	}
-	r.isReclaiming = true
-	r.roster.GetWriter().StageHeader()
-	r.roster.GetWriter().RunAfterCommit(func() {
-		r.isReclaiming = false
-		for _, m := range r.members.ListValues() {
+	s.isReclaiming = true
+	s.roster.GetWriter().StageHeader()
+	s.roster.GetWriter().RunAfterCommit(func() {
+		s.isReclaiming = false
+		for _, m := range s.members.ListValues() {
 			if m.isReclaimable() {
 				m.replaceSession("the client has followed a standby that cannot reach the store")
 			}

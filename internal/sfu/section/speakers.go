@@ -1,4 +1,4 @@
-package control
+package section
 
 import (
 	"slices"
@@ -21,64 +21,72 @@ type speakerList struct {
 	reported *protocol.Speakers
 }
 
-func (r *ownedRoom) handleSpeakers(detected protocol.Speakers) {
-	r.speakers.detected = detected
-	r.reportSpeakers()
+// HandleSpeakers takes the worker's list.
+func (s *Section) HandleSpeakers(detected protocol.Speakers) {
+	s.speakers.detected = detected
+	s.reportSpeakers()
 }
 
-// awaitSenders marks the list as incomplete until the inherited members can be heard.
-func (r *ownedRoom) awaitSenders() {
-	list := &r.speakers
-	for _, m := range r.members.ListValues() {
+// AwaitSenders marks the list as incomplete until the inherited members can be heard.
+func (s *Section) AwaitSenders() {
+	list := &s.speakers
+	for _, m := range s.members.ListValues() {
 		list.awaitedIDs = append(list.awaitedIDs, m.state.Record.ID)
 		if replica := m.state.Session.Replica; replica != nil && replica.Media.IsDominantSpeaker {
 			list.detected.Dominant = m.state.Record.ID
 		}
 	}
-	r.checkAwaitedSenders()
+	s.checkAwaitedSenders()
 }
 
 // awaitNewSession marks the list as incomplete while a member rejoins.
-func (r *ownedRoom) awaitNewSession(id protocol.MemberID) {
-	list := &r.speakers
+func (s *Section) awaitNewSession(id protocol.MemberID) {
+	list := &s.speakers
 	if slices.Contains(list.awaitedIDs, id) {
 		return
 	}
 	if list.awaitedIDs = append(list.awaitedIDs, id); len(list.awaitedIDs) == 1 {
-		r.checkAwaitedSenders()
+		s.checkAwaitedSenders()
 	}
 }
 
-func (r *ownedRoom) checkAwaitedSenders() {
-	if r.isClosed {
+func (s *Section) checkAwaitedSenders() {
+	if s.isClosed {
 		return
 	}
-	list := &r.speakers
+	list := &s.speakers
 	list.awaitedIDs = slices.DeleteFunc(list.awaitedIDs, func(id protocol.MemberID) bool {
-		m := r.members.Get(id)
+		m := s.members.Get(id)
 		if m == nil {
-			return r.roster.GetWriter() != nil
+			return s.roster.GetWriter() != nil
 		}
 		return m.state.IsLeaving || m.state.HasQuit() || m.state.Record.IsSignallingOnly || !m.state.GetEffectiveRecord().Publishing.Microphone ||
 			m.getSession() != nil && m.getSession().HasInput()
 	})
-	r.reportSpeakers()
+	s.reportSpeakers()
 	if len(list.awaitedIDs) > 0 {
-		r.node.loop.RunAfter(senderCheckInterval, r.checkAwaitedSenders)
+		s.loop.RunAfter(senderCheckInterval, s.checkAwaitedSenders)
 	}
 }
 
-func (r *ownedRoom) reportSpeakers() {
-	list := &r.speakers
+// RunTick sends a list of speakers that has been held back.
+func (s *Section) RunTick() {
+	if s.speakers.reported != nil {
+		s.reportSpeakers()
+	}
+}
+
+func (s *Section) reportSpeakers() {
+	list := &s.speakers
 	// The speakers may only seem to have stopped, and the clients must go on expecting them. A later tick reports the list.
-	if r.node.mayHaveLostClients() && len(list.awaitedIDs) == 0 && list.reported != nil && len(list.detected.Active) < len(list.reported.Active) {
+	if s.service.mayHaveLostClients() && len(list.awaitedIDs) == 0 && list.reported != nil && len(list.detected.Active) < len(list.reported.Active) {
 		return
 	}
 	speakers := &protocol.Speakers{
 		Dominant: list.detected.Dominant, Active: append([]protocol.MemberID{}, list.detected.Active...), IsIncomplete: len(list.awaitedIDs) > 0,
 	}
 	speakers.AreSendersOffline = speakers.IsIncomplete && !slices.ContainsFunc(list.awaitedIDs, func(id protocol.MemberID) bool {
-		m := r.members.Get(id)
+		m := s.members.Get(id)
 		return m == nil || m.state.Session.Replica == nil || !m.state.Session.Replica.Media.IsUnreachable
 	})
 	if previous := list.reported; previous != nil && previous.Dominant == speakers.Dominant && previous.AreSendersOffline == speakers.AreSendersOffline &&
@@ -86,5 +94,5 @@ func (r *ownedRoom) reportSpeakers() {
 		return
 	}
 	list.reported = speakers
-	r.roster.Broadcast(protocol.ServerMessage{Speakers: speakers})
+	s.roster.Broadcast(protocol.ServerMessage{Speakers: speakers})
 }

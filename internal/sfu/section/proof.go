@@ -1,4 +1,4 @@
-package control
+package section
 
 import (
 	"cmp"
@@ -40,36 +40,14 @@ type beaconProof struct {
 	unknownSender protocol.MemberID
 }
 
-// handleTick runs every liveness.TickInterval.
-func (n *Node) handleTick() {
-	n.checkOwners()
-	n.checkSizeLimits()
-	for _, r := range n.rooms.ListValues() {
-		r.updateBeaconProof()
-	}
-}
-
-// recordInput notes a message from the process at address.
-func (n *Node) recordInput(address string) {
-	n.inputTime = n.loop.Now()
-	if peer := n.monitor.GetPeer(address); peer != nil {
-		peer.InputTime = n.inputTime
-	} else if n.gateways.Get(address) != nil {
-		n.gatewayInputTime = n.inputTime
-	}
-}
-
-// updateBeaconProof rests on two facts. A standby that has taken the room says so before its
+// UpdateBeaconProof rests on two facts. A standby that has taken the room says so before its
 // next message, and any other node claims a room only from an owner that is cut off from the gateways.
-func (r *ownedRoom) updateBeaconProof() {
-	n, state, now := r.node, &r.beaconProof, r.node.loop.Now()
-	state.clusterTerm.Extend(n.inputTime, beacon.MaxProofGap)
-	state.clusterTerm.Start = max(state.clusterTerm.Start, r.sizeLimit.termStart)
-	if n.drain != nil {
-		state.clusterTerm.Start = max(state.clusterTerm.Start, n.drain.startTime)
-	}
-	proofTime := min(state.clusterTerm.End, n.gatewayInputTime.Add(claimDelay))
-	for _, link := range r.standbys.ListLinks() {
+func (s *Section) UpdateBeaconProof() {
+	service, state, now := s.service, &s.beaconProof, s.loop.Now()
+	state.clusterTerm.Extend(service.inputTime, beacon.MaxProofGap)
+	state.clusterTerm.Start = max(state.clusterTerm.Start, s.sizeSuspicionTime, service.GetDrainTime())
+	proofTime := min(state.clusterTerm.End, service.gatewayInputTime.Add(claimDelay))
+	for _, link := range s.standbys.ListLinks() {
 		// A standby cannot have taken the room before it was appointed.
 		link.InputTerm.End = cmp.Or(link.InputTerm.End, now)
 		link.InputTerm.Extend(link.Peer.InputTime, beacon.MaxProofGap)
@@ -81,69 +59,69 @@ func (r *ownedRoom) updateBeaconProof() {
 		}
 	}
 	if now.Sub(state.standbySilenceTime) < maxDepartureDelay {
-		for _, m := range r.members.ListValues() {
+		for _, m := range s.members.ListValues() {
 			if m.getSession() != nil && m.getSession().GetUnreachableTime().Sub(state.standbySilenceTime) > minDepartureDelay {
 				state.departureTime = max(state.departureTime, m.getSession().GetUnreachableTime())
 			}
 		}
 		state.clusterTerm.Start = max(state.clusterTerm.Start, state.departureTime)
 	}
-	if !r.mayBeClaimedElsewhere() {
+	if !s.mayBeClaimedElsewhere() {
 		state.rosterTerm.Extend(proofTime, beacon.MaxProofGap)
 	}
-	if !slices.ContainsFunc(r.members.ListValues(), func(m *member) bool { return m.state.Session.HasBeacon }) {
+	if !slices.ContainsFunc(s.members.ListValues(), func(m *Member) bool { return m.state.Session.HasBeacon }) {
 		return
 	}
-	for _, m := range r.members.ListValues() {
+	for _, m := range s.members.ListValues() {
 		m.detectOwnOutage()
 		m.replaceSessionIfRestartFailed()
 		m.probeAbsence()
 	}
-	r.sendBeaconProof()
+	s.sendBeaconProof()
 	if now.Sub(state.rosterTerm.End) >= rosterReadInterval && !state.isReadingStore {
-		r.proveRosterByStore()
+		s.proveRosterByStore()
 	}
 }
 
 // mayBeClaimedElsewhere reports whether a gateway is out of reach, and no standby's silence would reveal a partition.
-func (r *ownedRoom) mayBeClaimedElsewhere() bool {
-	if slices.ContainsFunc(r.standbys.ListLinks(), func(link *replication.Link) bool { return !link.Peer.IsClosed }) {
+func (s *Section) mayBeClaimedElsewhere() bool {
+	if slices.ContainsFunc(s.standbys.ListLinks(), func(link *replication.Link) bool { return !link.Peer.IsClosed }) {
 		return false
 	}
-	silenceTime, _ := r.node.cluster.FindSilentGateways()
+	silenceTime, _ := s.service.Cluster.FindSilentGateways()
 	return silenceTime != 0
 }
 
 // proveRosterByStore reads the header, which another owner must rewrite before it can admit a member.
-func (r *ownedRoom) proveRosterByStore() {
-	state, requestTime := &r.beaconProof, r.node.loop.Now()
+func (s *Section) proveRosterByStore() {
+	state, requestTime := &s.beaconProof, s.loop.Now()
 	state.isReadingStore = true
-	roster.ReadHeader(r.node.store.GetUnguarded(), r.key.Name, func(header roster.Header, err error) {
+	roster.ReadHeader(s.service.Store, s.key.Name, func(header roster.Header, err error) {
 		state.isReadingStore = false
 		switch {
-		case err != nil || r.isClosed:
-		case header.Owner.Epoch <= r.key.Epoch:
+		case err != nil || s.isClosed:
+		case header.Owner.Epoch <= s.key.Epoch:
 			state.rosterTerm.Extend(requestTime, beacon.MaxProofGap)
-			r.sendBeaconProof()
-		case r.roster.GetWriter() != nil:
+			s.sendBeaconProof()
+		case s.roster.GetWriter() != nil:
 			// Unlike this read, a write detects a store that has lost data. Otherwise it is fenced, and the room yields.
-			r.roster.GetWriter().StageHeader()
+			s.roster.GetWriter().StageHeader()
 		}
 	})
 }
 
-func (r *ownedRoom) sendBeaconProof() {
-	state := &r.beaconProof
+func (s *Section) sendBeaconProof() {
+	state := &s.beaconProof
 	proof := beacon.Proof{Ownership: []beacon.Term{state.clusterTerm}, Roster: state.rosterTerm}
-	for _, link := range r.standbys.ListLinks() {
+	for _, link := range s.standbys.ListLinks() {
 		if !link.Peer.IsClosed {
 			proof.Ownership = append(proof.Ownership, link.InputTerm)
 		}
 	}
-	for _, m := range r.members.ListValues() {
+	for _, m := range s.members.ListValues() {
 		if publishing := m.state.GetEffectiveRecord().Publishing; publishing != (protocol.Publishing{}) && m.state.Record.Rights.CanPublish &&
 			(m.isMediaExpected() || m.isReturnAwaited()) {
-			sender := beacon.Sender{MemberID: m.state.Record.ID, Publishing: publishing, IsInherited: !m.HasJoinedThisOwner(), HasOwnOutage: m.hasOwnOutage()}
+			sender := beacon.Sender{MemberID: m.state.Record.ID, Publishing: publishing, IsInherited: !m.entry.HasJoinedThisOwner(), HasOwnOutage: m.hasOwnOutage()}
 			sender.AbsenceTime, sender.IsUnresponsive = m.absence.provenTime, m.absence.isUnresponsive
 			if !sender.IsInherited {
 				sender.ConnectTime = m.negotiator.GetConnectTime()
@@ -151,70 +129,82 @@ func (r *ownedRoom) sendBeaconProof() {
 			proof.Senders = append(proof.Senders, sender)
 		}
 	}
-	if n := r.node; n.loop.Now().Sub(state.rosterTerm.End) >= rosterReadInterval && !r.mayBeSuperseded() && !r.mayBeClaimedElsewhere() {
-		proof.UnmovedRosterTime = min(state.clusterTerm.End, n.gatewayInputTime.Add(claimDelay))
-		for _, m := range r.members.ListValues() {
+	if service := s.service; service.Loop.Now().Sub(state.rosterTerm.End) >= rosterReadInterval && !s.mayBeSuperseded() && !s.mayBeClaimedElsewhere() {
+		proof.UnmovedRosterTime = min(state.clusterTerm.End, service.gatewayInputTime.Add(claimDelay))
+		for _, m := range s.members.ListValues() {
 			if m.state.Session.Replica != nil && m.isMediaExpected() {
 				proof.Members = append(proof.Members, m.state.Record.ID)
 			}
 		}
 	}
-	if state.unknownSender != 0 && r.roster.GetWriter() == nil {
+	if state.unknownSender != 0 && s.roster.GetWriter() == nil {
 		proof.Senders = append(proof.Senders, beacon.Sender{MemberID: state.unknownSender, Publishing: protocol.Publishing{Microphone: true}})
 	}
-	r.sendCommand(mediaplane.SetProof{Room: r.key, Proof: proof})
+	s.service.Workers.SendCommand(mediaplane.SetProof{Room: s.key, Proof: proof})
 }
 
-// handleUnreplicatedMember starts a term for a member that an earlier owner has admitted without this node's knowledge.
-func (r *ownedRoom) handleUnreplicatedMember(id protocol.MemberID) {
-	r.beaconProof.unknownSender, r.beaconProof.rosterTerm.Start = id, r.node.loop.Now()
+// ExtendClusterTerm starts the term of a recovered room, which must precede the offers of its new sessions.
+func (s *Section) ExtendClusterTerm() {
+	s.beaconProof.clusterTerm.Extend(s.service.inputTime, beacon.MaxProofGap)
+}
+
+// HandleSizeSuspicion starts a term at startTime, since when the room's large packets may have been lost.
+func (s *Section) HandleSizeSuspicion(startTime eventloop.Time) { s.sizeSuspicionTime = startTime }
+
+// HandleUnreplicatedMember starts a term for a member that an earlier owner has admitted without this node's knowledge.
+// isResuming means that its client is about to get a session.
+func (s *Section) HandleUnreplicatedMember(id protocol.MemberID, isResuming bool) {
+	if isResuming {
+		s.awaitNewSession(id)
+	}
+	s.beaconProof.unknownSender, s.beaconProof.rosterTerm.Start = id, s.loop.Now()
 }
 
 // detectOwnOutage sets HasOwnOutage, which outlasts the member's session and this owner.
-func (m *member) detectOwnOutage() {
-	s, state := m.getSession(), &m.room.beaconProof
-	if m.state.HasOwnOutage || s == nil || m.room.node.mediaPath.IsSilent() {
+func (m *Member) detectOwnOutage() {
+	current, state := m.getSession(), &m.section.beaconProof
+	if m.state.HasOwnOutage || current == nil || m.section.service.MediaPath.IsSilent() {
 		return
 	}
 	var outage beacon.Term
 	switch {
 	case m.state.Session.Replica == nil:
-		outage = beacon.Term{Start: s.GetStartTime(), End: s.GetStartTime().Add(failedHandshakeTime)}
-	case s.HasInput() && s.IsOffline() && m.state.Session.Replica.Media.IsOffline:
-		outage = beacon.Term{Start: s.GetUnreachableTime().Add(-ownOutageLead), End: s.GetUnreachableTime().Add(ownOutageLag)}
+		outage = beacon.Term{Start: current.GetStartTime(), End: current.GetStartTime().Add(failedHandshakeTime)}
+	case current.HasInput() && current.IsOffline() && m.state.Session.Replica.Media.IsOffline:
+		outage = beacon.Term{Start: current.GetUnreachableTime().Add(-ownOutageLead), End: current.GetUnreachableTime().Add(ownOutageLag)}
 	default:
 		return
 	}
 	term := state.clusterTerm.Intersect(state.rosterTerm)
 	if term.Intersect(outage) == outage && outage.Start.Sub(state.standbySilenceTime) > maxDepartureAge {
 		m.state.HasOwnOutage = true
-		m.MarkChanged(true)
+		m.entry.MarkChanged(true)
 	}
 }
 
 // hasOwnOutage reports whether the event that started the term cannot explain an absence of the member.
-func (m *member) hasOwnOutage() bool {
-	s, state, drain := m.getSession(), &m.room.beaconProof, m.room.node.drain
+func (m *Member) hasOwnOutage() bool {
+	current, state, drainTime := m.getSession(), &m.section.beaconProof, m.section.service.GetDrainTime()
 	switch termStart := state.clusterTerm.Start; {
 	case m.state.HasOwnOutage:
 		return true
-	case s == nil || m.state.Session.Replica == nil:
+	case current == nil || m.state.Session.Replica == nil:
 		return false
-	case !s.HasInput():
-		return s.WasOfflineAtTakeover() || s.IsInherited() && m.room.isFromDrain
+	case !current.HasInput():
+		return current.WasOfflineAtTakeover() || current.IsInherited() && m.section.takeover.IsDrain
 	case termStart == state.departureTime:
-		return s.GetUnreachableTime() != 0 && s.GetUnreachableTime().Sub(state.standbySilenceTime) <= minDepartureDelay
+		return current.GetUnreachableTime() != 0 && current.GetUnreachableTime().Sub(state.standbySilenceTime) <= minDepartureDelay
 	default:
-		return drain != nil && termStart == drain.startTime
+		return drainTime != 0 && termStart == drainTime
 	}
 }
 
 // isMediaExpected reports whether a failure could be what keeps the member's media from the others. That is
 // not so for a member that joined this node and has yet to connect, or for one whose browser was closed.
-func (m *member) isMediaExpected() bool {
+func (m *Member) isMediaExpected() bool {
 	state, replica := m.state, m.state.Session.Replica
-	isOffline := replica != nil && replica.Media.IsOffline && !m.room.node.mediaPath.IsSilent()
+	isOffline := replica != nil && replica.Media.IsOffline && !m.section.service.MediaPath.IsSilent()
 	isClosed := state.HasClosedConnection && (m.getSession() == nil || isOffline) && (m.negotiator.GetConnectTime() != 0 || !m.negotiator.WasConnectingAtTakeover())
-	isNew := m.HasJoinedThisOwner() && m.negotiator.GetConnectTime() == 0
+	isNew := m.entry.HasJoinedThisOwner() && m.negotiator.GetConnectTime() == 0
 	return !isNew && !isClosed && !state.IsLeaving && !state.Record.IsSignallingOnly
 }

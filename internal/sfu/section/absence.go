@@ -1,4 +1,4 @@
-package control
+package section
 
 import (
 	"cmp"
@@ -36,52 +36,53 @@ type absenceProof struct {
 	isUnresponsive bool
 }
 
-func (m *member) hasJustReturned() bool {
-	return m.absence.returnTime != 0 && m.room.node.loop.Now().Sub(m.absence.returnTime) < returnMemory
+func (m *Member) hasJustReturned() bool {
+	return m.absence.returnTime != 0 && m.section.loop.Now().Sub(m.absence.returnTime) < returnMemory
 }
 
 // isReturnAwaited reports whether watermarks may rest on the member's absence. Its media is then
 // expected even if a gateway closes its connection, which would otherwise suggest a closed browser.
-func (m *member) isReturnAwaited() bool {
+func (m *Member) isReturnAwaited() bool {
 	return m.absence.provenTime != 0 && !m.state.IsLeaving && (m.absence.startTime != 0 || m.hasJustReturned())
 }
 
 // isAbsenceProvable reports whether the member is offline through its own link, and would reach this node if that returned.
-func (m *member) isAbsenceProvable() bool {
-	switch s := m.getSession(); {
-	case s == nil || m.hasJustReturned() || !m.hasOwnOutage() || !m.isMediaExpected() && !m.isReturnAwaited():
+func (m *Member) isAbsenceProvable() bool {
+	switch current := m.getSession(); {
+	case current == nil || m.hasJustReturned() || !m.hasOwnOutage() || !m.isMediaExpected() && !m.isReturnAwaited():
 		return false
 	case m.state.Session.Replica == nil:
 		// A client that has answered the offer keeps checking this node.
-		return m.state.Session.RemoteFingerprint != "" && m.GetConnection() != nil
+		return m.state.Session.RemoteFingerprint != "" && m.entry.GetConnection() != nil
 	default:
 		return m.state.Session.Replica.Media.IsOffline
 	}
 }
 
 // isAttachedWithoutMedia reports whether a gateway routes the member to this node, which has its keys and gets none of its media.
-func (m *member) isAttachedWithoutMedia() bool {
-	s := m.getSession()
-	return m.GetConnection() != nil && s != nil && m.state.Session.Replica != nil && (!s.HasInput() || s.IsOffline())
+func (m *Member) isAttachedWithoutMedia() bool {
+	current := m.getSession()
+	return m.entry.GetConnection() != nil && current != nil && m.state.Session.Replica != nil && (!current.HasInput() || current.IsOffline())
 }
 
-func (m *member) probeAbsence() {
-	proof, now := &m.absence, m.room.node.loop.Now()
+func (m *Member) probeAbsence() {
+	proof, now := &m.absence, m.section.loop.Now()
 	proof.isUnresponsive = proof.isUnresponsive && m.isAttachedWithoutMedia()
 	if !m.isAbsenceProvable() {
 		proof.startTime = 0
 		if m.isAttachedWithoutMedia() && now.Sub(m.getSession().GetStartTime()) >= unresponsiveMargin/2 {
-			m.room.sendCommand(mediaplane.ProbeAbsence{Key: session.NewKey(m.room.key, m.state)})
+			m.section.service.Workers.SendCommand(mediaplane.ProbeAbsence{Key: session.NewKey(m.section.key, m.state)})
 		}
 		return
 	}
 	if proof.sessionID != m.state.Session.ID {
 		proof.sessionID, proof.startTime, proof.checkTime = m.state.Session.ID, 0, 0
 	}
-	m.room.sendCommand(mediaplane.ProbeAbsence{Key: session.NewKey(m.room.key, m.state), IsForProof: true, SendsCheck: now.Sub(proof.checkTime) >= absenceCheckInterval})
+	m.section.service.Workers.SendCommand(mediaplane.ProbeAbsence{Key: session.NewKey(m.section.key, m.state), IsForProof: true, SendsCheck: now.Sub(proof.checkTime) >= absenceCheckInterval})
 }
 
-func (m *member) handleAbsenceProbe(result mediaplane.AbsenceProbed) {
+// HandleAbsenceProbe takes the worker's answer to a mediaplane.ProbeAbsence.
+func (m *Member) HandleAbsenceProbe(result mediaplane.AbsenceProbed) {
 	proof, replica := &m.absence, m.state.Session.Replica
 	delay := connectionMargin
 	if replica != nil {

@@ -1,0 +1,141 @@
+package section
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/media/forwarder"
+	"github.com/curvato/steadycall/internal/sfu/detector"
+	"github.com/curvato/steadycall/internal/sfu/replication"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// This file reports on the section's clients, for the decisions about the node's media path and about moves.
+
+// IterateConnected yields the members whose clients answer on their media paths.
+func (s *Section) IterateConnected() iter.Seq[*wire.MemberState] {
+	return func(yield func(*wire.MemberState) bool) {
+		for m := range s.members.IterateValues() {
+			if m.IsConnected() && !yield(m.state) {
+				return
+			}
+		}
+	}
+}
+
+func (s *Section) hasMember(isMatch func(*Member) bool) bool {
+	for m := range s.members.IterateValues() {
+		if isMatch(m) {
+			return true
+		}
+	}
+	return false
+}
+
+// HasConnectedClient reports whether some client answers on its media path.
+func (s *Section) HasConnectedClient() bool { return s.hasMember((*Member).IsConnected) }
+
+// HasAnsweredSession reports whether some client has answered an offer.
+func (s *Section) HasAnsweredSession() bool {
+	return s.hasMember(func(m *Member) bool { return m.state.Session.RemoteFingerprint != "" })
+}
+
+// HasIdentity reports whether a member has identity.
+func (s *Section) HasIdentity(identity string) bool {
+	return s.hasMember(func(m *Member) bool { return m.state.Record.Identity == identity })
+}
+
+// HasLostClient reports whether a member has had media on this node, and has none now.
+func (s *Section) HasLostClient() bool {
+	return s.hasMember(func(m *Member) bool {
+		return m.negotiator.GetConnectTime() != 0 && (s.service.MediaPath.IsSilent() || !m.IsConnected())
+	})
+}
+
+// HasQueuedRestart reports whether the ICE restart of some session waits for its turn.
+func (s *Section) HasQueuedRestart() bool {
+	return s.hasMember(func(m *Member) bool { return m.getSession() != nil && m.getSession().IsRestartQueued() })
+}
+
+// IsReadyToMove reports whether link has checked the newest ICE generation of every session, and no older one is in use.
+func (s *Section) IsReadyToMove(link *replication.Link) bool {
+	return !s.hasMember(func(m *Member) bool {
+		return m.getSession() != nil && (!link.HasChecked(m.state) || len(m.state.Session.PreviousICE) > 0)
+	})
+}
+
+// IsCoveredBy reports whether link can reach every connected client.
+func (s *Section) IsCoveredBy(link *replication.Link) bool {
+	return !s.hasMember(func(m *Member) bool { return m.IsConnected() && !link.CanReach(m.state) })
+}
+
+// HasClientKnownTo reports whether some member is connected, and has answered an offer that lists the standby.
+func (s *Section) HasClientKnownTo(link *replication.Link) bool {
+	return s.hasMember(func(m *Member) bool {
+		return m.IsConnected() && (link.CanReach(m.state) || m.getSession().IsListed(link.Epoch) && m.state.Session.ICE.RemoteUsername != "")
+	})
+}
+
+// CheckConnectionAttempts replaces the overdue sessions. It returns the members that reach a standby and not this node.
+func (s *Section) CheckConnectionAttempts() (failed []*wire.MemberState, connectedCount int) {
+	service, now := s.service, s.service.Monitor.GetRunningTime()
+	for _, m := range s.members.ListValues() {
+		current := m.getSession()
+		if m.IsConnected() {
+			connectedCount++
+		}
+		if current == nil || !current.IsConnecting() {
+			continue
+		}
+		switch m.attempt.Advance(now, detector.AttemptObservation{
+			ListsStandbys: len(m.state.Session.StandbyEpochs) > 0, IsReachedByStandby: m.isProtected(),
+			HasHadMedia: m.negotiator.GetConnectTime() != 0, IsNodeSilent: service.MediaPath.IsOutboundSilent(),
+		}) {
+		case detector.AttemptOverdue:
+			if m.entry.GetConnection() != nil && s.standbys.GetLiveLink() != nil {
+				m.replaceSession("the client has not reached the room's owner")
+			}
+		case detector.AttemptJustFailed:
+			service.MediaPath.RecordFailedClient(s.key.Name, m.state.Record.Identity)
+			fallthrough
+		case detector.AttemptFailed:
+			failed = append(failed, m.state)
+		}
+	}
+	return failed, connectedCount
+}
+
+// AppendSizeClients appends the connected clients, with their losses in direction.
+func (s *Section) AppendSizeClients(clients []detector.SizeClient, direction forwarder.Direction) []detector.SizeClient {
+	for m := range s.members.IterateValues() {
+		if !m.IsConnected() {
+			continue
+		}
+		var loss forwarder.SizeLoss
+		if replica := m.state.Session.Replica; replica != nil {
+			loss = replica.Media.SizeLosses[direction]
+		}
+		clients = append(clients, detector.SizeClient{
+			Identity: m.state.Record.Identity, Address: m.getSession().GetClientAddress(),
+			IsLimited: loss.IsSizeLimited || m.hasStalledHandshakes(), HasWorkingVideo: !loss.IsBlocked && m.hasVideo(direction),
+		})
+	}
+	return clients
+}
+
+func (m *Member) hasVideo(direction forwarder.Direction) bool {
+	switch replica := m.state.Session.Replica; {
+	case replica == nil:
+		return false
+	case direction == forwarder.DirectionUplink:
+		return m.state.Record.Publishing.Camera && !replica.Media.IsCameraSilent
+	default:
+		return slices.ContainsFunc(replica.Media.Tiles, func(tile protocol.TileState) bool { return tile.Paused == "" })
+	}
+}
+
+// hasStalledHandshakes reports whether the handshakes of two sessions have stalled, since the first of which no handshake has completed on this node.
+func (m *Member) hasStalledHandshakes() bool {
+	return m.stalledSessionTime > m.section.service.MediaPath.GetHandshakeTime() && m.getSession().IsHandshakeStalled()
+}
