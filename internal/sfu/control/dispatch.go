@@ -25,9 +25,9 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 	case envelope.StoreStatus != nil:
 		n.store.MergeStatus(*envelope.StoreStatus)
 	case envelope.StoreRequest != nil:
-		n.store.relay.handleRequest(address, envelope.StoreRequest)
+		n.store.HandleRequest(address, envelope.StoreRequest)
 	case envelope.StoreReply != nil:
-		n.store.relay.handleReply(envelope.StoreReply)
+		n.store.HandleReply(envelope.StoreReply)
 	case envelope.Locate != nil:
 		n.store.MergeStatus(envelope.Locate.Store)
 		n.lookups.HandleLocate(address, envelope.Locate)

@@ -1,14 +1,14 @@
-// Package control is the sans-IO control plane of a forwarding node: admission,
-// rosters, session signalling, replication and takeover.
+// Package control is the sans-IO control plane of a forwarding node. It passes each input to the package that
+// has its state, connects those packages, and decides which rooms the node takes and when they move.
 //
 // Every input enters through [Node.HandleEnvelope], from another process, or [Node.HandleEvent], from a media worker.
 //
-//   - As an owner, a Node has a room with a member for each roster entry. A member has an attachment, which is
-//     its connection through a gateway, and a session. Each standbyLink replicates the room to one standby.
-//   - As a standby, it has a standbyRoom for each replica and an ownerWatch for each owner.
-//     Package detector decides on a takeover, and standbyRoom.promote turns the replica into a room.
-//   - For gateways, a lookup finds or claims a room.
-//   - A scheduler.Pool assigns sessions to media workers, and the peerSet chooses standbys.
+//   - An ownedRoom has a room.Room for the roster, a section.Section for the media sessions, and a
+//     replication.Group for the standbys. Its clients are connections of package gatewaylink.
+//   - A standbyRoom has a replication.Replica. Package detector decides on a takeover for each ownerWatch,
+//     and standbyRoom.promote turns the replica into an ownedRoom.
+//   - Package lookup finds or claims a room for a gateway, and package cleanup scans the store for abandoned rooms.
+//   - Package scheduler assigns rooms to media workers, and package storeaccess observes the store.
 //
-// docs/failover.md and docs/placement.md state the rules.
+// None of those packages refers to Node. docs/failover.md and docs/placement.md state the rules.
 package control

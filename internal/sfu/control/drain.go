@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/registry"
+	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/replication"
@@ -17,6 +18,9 @@ const (
 	abortTimeout = protectionTimeout + time.Second
 	// eventFlushTimeout is how long a drain waits for the rooms' webhook events. The next owner delivers the rest, unless it has no webhooks or no outbox.
 	eventFlushTimeout = 5 * time.Second
+	// abandonTimeout is how long a node that is isolated from the store keeps a call that no standby can take.
+	// Its members then rejoin elsewhere.
+	abandonTimeout = 10 * time.Second
 	// handoverOverlap is how long the old owner keeps forwarding audio for clients that have not moved yet.
 	handoverOverlap = 300 * time.Millisecond
 )
@@ -61,7 +65,7 @@ func (r *ownedRoom) advanceMove() {
 	}
 	link := r.standbys.GetMoveTarget()
 	// An isolated node cannot complete an appointment.
-	if link == nil || r.standbys.IsAppointing() && !r.node.storePath.isIsolated {
+	if link == nil || r.standbys.IsAppointing() && !r.node.store.IsIsolated() {
 		return
 	}
 	if link != r.move.target && !link.HasHistory() && r.canAwaitHistory() {
@@ -188,12 +192,12 @@ func (d *drain) checkCopiesStored() bool {
 		d.hasReadStore = false
 		return false
 	}
-	if d.hasReadStore || n.storePath.isIsolated || n.archive.IsEmpty() && n.rooms.GetCount() == 0 {
+	if d.hasReadStore || n.store.IsIsolated() || n.archive.IsEmpty() && n.rooms.GetCount() == 0 {
 		return true
 	}
 	if !d.isReading {
 		d.isReading = true
-		n.storePath.readProbeKey(func(err error) { d.isReading, d.hasReadStore = false, err == nil })
+		n.store.ReadProbeKey(func(err error) { d.isReading, d.hasReadStore = false, err == nil })
 	}
 	return false
 }
@@ -231,7 +235,7 @@ func (d *drain) advancePlan() {
 		RestartCount: n.restarts.GetCount(), RestartSpacing: n.restarts.GetSpacing(),
 	})
 	if needsProbe {
-		n.storePath.readProbeKey(d.plan.HandleProbe)
+		n.store.ReadProbeKey(d.plan.HandleProbe)
 	}
 }
 
@@ -248,4 +252,19 @@ func (n *Node) countOtherDrains(address string) (count int) {
 		}
 	}
 	return count
+}
+
+// giveUpRooms moves the rooms of an isolated node, which can commit no join or leave.
+func (n *Node) giveUpRooms() {
+	isOverdue := n.store.GetIsolationAge() > abandonTimeout
+	for _, r := range n.rooms.ListValues() {
+		switch target := r.standbys.GetMoveTarget(); {
+		case r.move != nil:
+		case target != nil && !target.Peer.Load.IsStoreUnreachable:
+			r.move = &move{startTime: n.loop.Now()}
+			r.advanceMove()
+		case isOverdue || r.media.GetMemberCount() == 0:
+			r.yieldOwnership(roster.Grant{})
+		}
+	}
 }

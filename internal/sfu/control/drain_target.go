@@ -24,7 +24,7 @@ func (r *ownedRoom) isMovePostponed(target *replication.Link) bool {
 		return false
 	}
 	hasMedia := !n.mediaPath.IsSilent() && r.media.HasClientKnownTo(target)
-	if n.mediaPath.HasFault() || n.isUnserved() || n.storePath.isIsolated || !hasMedia && (len(d.callbacks) > 0 || !r.mayHaveClientOutage()) {
+	if n.mediaPath.HasFault() || n.isUnserved() || n.store.IsIsolated() || !hasMedia && (len(d.callbacks) > 0 || !r.mayHaveClientOutage()) {
 		return false
 	}
 	return target.Peer.Load.AcknowledgementAge > maxAcknowledgementAge || !n.peers.CanReachAnyClient(target.Address)

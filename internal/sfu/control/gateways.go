@@ -48,7 +48,7 @@ func (n *Node) checkGateways() {
 	peers := n.monitor.ListPeers()
 	hasExited := func(peer *liveness.Peer) bool { return n.hasAnnouncedExit(peer.Address) }
 	announcements := n.gateways.Advance(gatewaylink.ClusterState{
-		HasStoreFailed: n.store.hasRecentlyFailed(), SuspectsPartition: n.renewer.GetSuspicionTime() != 0,
+		HasStoreFailed: n.store.HasRecentlyFailed(), SuspectsPartition: n.renewer.GetSuspicionTime() != 0,
 		IsScaledDown: !slices.ContainsFunc(peers, n.isPeerLost) && slices.ContainsFunc(peers, hasExited),
 	})
 	for _, address := range announcements {

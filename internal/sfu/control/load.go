@@ -68,7 +68,7 @@ func (n *Node) getLoad() wire.Load {
 		IsRecovering:       n.isRecovering(), HasGateway: n.monitor.GetRunningTime().Sub(n.gatewayLossTime) > 2*maintenanceInterval,
 		AcknowledgementAge: n.mediaPath.GetAcknowledgementAge(),
 	}
-	n.storePath.reportLoad(&load)
+	n.store.ReportLoad(&load)
 	for _, watch := range n.ownerWatches.ListValues() {
 		load.InheritedCount = max(load.InheritedCount, watch.reservedCount)
 	}

@@ -73,7 +73,7 @@ func (r *ownedRoom) checkConnectionAttempts() {
 // An identity that is in several of the node's rooms moves none, so that one client cannot empty a node.
 // Without the store this node could not become a standby, so the move would use up one of the room's failovers.
 func (r *ownedRoom) canMoveFor(failed *wire.MemberState, target *replication.Link) bool {
-	if load := target.Peer.Load; load.IsDegraded() || load.GetFreeCount() < 0 || !target.CanReach(failed) || r.node.store.hasRecentlyFailed() {
+	if load := target.Peer.Load; load.IsDegraded() || load.GetFreeCount() < 0 || !target.CanReach(failed) || r.node.store.HasRecentlyFailed() {
 		return false
 	}
 	return r.media.IsCoveredBy(target) && !slices.ContainsFunc(r.node.rooms.ListValues(), func(other *ownedRoom) bool {

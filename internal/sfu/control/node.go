@@ -28,6 +28,7 @@ import (
 	"github.com/curvato/steadycall/internal/sfu/scheduler"
 	"github.com/curvato/steadycall/internal/sfu/section"
 	"github.com/curvato/steadycall/internal/sfu/session"
+	"github.com/curvato/steadycall/internal/sfu/storeaccess"
 )
 
 // Config configures a Node.
@@ -75,8 +76,7 @@ type Node struct {
 	logger *slog.Logger
 	// self is the node's record in the registry.
 	self        registry.Node
-	store       *observedStore
-	storePath   *storePath
+	store       *storeaccess.Access
 	monitor     *liveness.Monitor
 	clock       *storeclock.Reader
 	registry    *registry.View
@@ -139,7 +139,7 @@ func New(config Config) *Node {
 	n.startReplication()
 	n.rosters = room.NewService(room.Config{
 		Loop: n.loop, GetRunningTime: n.monitor.GetRunningTime, Gateways: n.gateways, NewGrant: n.newGrant,
-		Clock: n.clock, GetGeneration: n.store.GetOpenRecord, IsStoreFailing: n.storePath.isFailing,
+		Clock: n.clock, GetGeneration: n.store.GetOpenRecord, IsStoreFailing: n.store.IsFailing,
 		SettleOutage: func() { n.creditOutage(0) }, TrackRetirement: n.trackRetirement, SendDismissal: n.sendDismissal,
 		DataRates: config.DataRates, GetPayloadCache: n.payloads.GetCache, PostEvent: config.PostRoomEvent,
 	})
@@ -156,7 +156,7 @@ func New(config Config) *Node {
 		RecordStart: func() { n.bursts.RecordStart(n.loop.Now(), config.Workers.GetCount()) },
 		Monitor:     n.monitor, Cluster: n.cluster, MediaPath: n.mediaPath, GetDrainTime: n.getDrainTime,
 		GetSuspicionTime: func() eventloop.RunningTime { return n.renewer.GetSuspicionTime() },
-		Store:            n.store.GetUnguarded(), IsStoreFailing: n.storePath.isFailing,
+		Store:            n.store.GetUnguarded(), IsStoreFailing: n.store.IsFailing,
 	})
 	n.maintenanceTimer = n.loop.RunAfter(maintenanceInterval, n.runMaintenance)
 	n.startLookups()
@@ -168,7 +168,7 @@ func (n *Node) runMaintenance() {
 	n.workers.MeasureLoad(n.getOccupancy())
 	n.updateWatches()
 	n.checkGateways()
-	n.storePath.checkIsolation()
+	n.store.CheckIsolation()
 	n.moveUnservedRooms()
 	n.checkMediaPath()
 	n.renewIfPartitioned()
@@ -184,8 +184,8 @@ func (n *Node) runMaintenance() {
 	case n.drain != nil:
 		n.drain.advancePlan()
 		n.drain.moveRooms()
-	case n.storePath.isIsolated:
-		n.storePath.giveUpRooms()
+	case n.store.IsIsolated():
+		n.giveUpRooms()
 	case n.monitor.IsStarved():
 		n.shedRoom()
 	default:

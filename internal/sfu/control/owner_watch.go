@@ -40,7 +40,7 @@ func (n *Node) checkOwners() {
 }
 
 func (w *ownerWatch) checkOwner() {
-	store := detector.StoreState{IsFailing: w.node.storePath.isFailing(), IsIsolated: w.node.storePath.isIsolated}
+	store := detector.StoreState{IsFailing: w.node.store.IsFailing(), IsIsolated: w.node.store.IsIsolated()}
 	for key, verdict := range w.detector.Advance(store) {
 		w.rooms.Get(key.Name).applyVerdict(verdict)
 	}

@@ -17,8 +17,8 @@ const outageCreditFactor = 2
 // creditOutage lowers every member's absence for the store's latest outage, or for gatewayOutage without a gateway. A client may be
 // unable to resume meanwhile. Restarting its timeout would keep a client that has exited for as long as short outages recur.
 func (n *Node) creditOutage(gatewayOutage time.Duration) {
-	credit := outageCreditFactor * max(n.store.outageDuration, gatewayOutage)
-	if n.store.outageDuration = 0; credit == 0 {
+	credit := outageCreditFactor * max(n.store.TakeOutageDuration(), gatewayOutage)
+	if credit == 0 {
 		return
 	}
 	for r := range n.rooms.IterateValues() {

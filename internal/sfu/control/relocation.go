@@ -74,7 +74,7 @@ func (r *ownedRoom) advanceRelocation() {
 		r.move = &move{startTime: n.loop.Now(), isOptional: true}
 	case link.IsRetiring() || r.standbys.IsAppointing():
 		return
-	case r.standbys.GetReplaceableLink() == link && !n.store.hasRecentlyFailed() && !n.isRecovering():
+	case r.standbys.GetReplaceableLink() == link && !n.store.HasRecentlyFailed() && !n.isRecovering():
 		destination, _ := n.peers.ChooseDestination(func(peer *liveness.Peer) float64 {
 			load := peer.Load
 			if load.InheritedCount += r.reservedCount; !canReceive(load) {
@@ -103,7 +103,7 @@ func (n *Node) relocateRooms() {
 		return
 	}
 	n.overloadTime = cmp.Or(n.overloadTime, n.loop.Now())
-	if remainingCount <= capacity || n.loop.Now().Sub(n.overloadTime) < overCapacityTimeout || n.hasRecentTakeover() || n.isRecovering() || n.store.hasRecentlyFailed() {
+	if remainingCount <= capacity || n.loop.Now().Sub(n.overloadTime) < overCapacityTimeout || n.hasRecentTakeover() || n.isRecovering() || n.store.HasRecentlyFailed() {
 		return
 	}
 	for _, r := range n.rooms.ListValues() {

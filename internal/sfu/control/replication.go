@@ -18,8 +18,8 @@ func (n *Node) startReplication() {
 	n.peers = replication.NewPeers(replication.Config{
 		Loop: n.loop, Monitor: n.monitor, Network: n.config.Network, Self: &n.self,
 		ListNodes:       func() []*registry.Node { return n.registry.ListNodes() },
-		GetArchivedCopy: n.archive.GetCopy, HasStoreFailed: n.store.hasRecentlyFailed, IsUnserved: n.isUnserved,
-		WasStoreLate: n.store.WasRecentlyLate, ProbeStore: n.storePath.readProbeKey,
+		GetArchivedCopy: n.archive.GetCopy, HasStoreFailed: n.store.HasRecentlyFailed, IsUnserved: n.isUnserved,
+		WasStoreLate: n.store.WasRecentlyLate, ProbeStore: n.store.ReadProbeKey,
 		HasNoInput: func() bool { return n.cluster.HasNoInput() },
 		IsDraining: func() bool { return n.drain != nil },
 	})

@@ -13,7 +13,7 @@ func (n *Node) handleRetirement(process registry.Process) {
 
 // retireSelf stores the node's exit. Without a store, the peers that hear the announcement do so later.
 func (n *Node) retireSelf(done func()) {
-	if n.isExiting = true; n.storePath.failureStartTime != 0 {
+	if n.isExiting = true; n.store.IsFailing() {
 		done()
 		return
 	}

@@ -90,7 +90,7 @@ func (n *Node) measureCoverage() *wire.Coverage {
 func (n *Node) GetStatus() Status {
 	status := Status{
 		GenerationWait: n.store.DescribeWait(),
-		IsReady:        n.isRegistered() && n.drain == nil && !n.storePath.isIsolated && !n.isUnserved() && !n.mediaPath.IsOutOfService(),
+		IsReady:        n.isRegistered() && n.drain == nil && !n.store.IsIsolated() && !n.isUnserved() && !n.mediaPath.IsOutOfService(),
 		IsDraining:     n.drain != nil, ParticipantCount: n.participantCount, Load: n.getLoad(), CPUUtilization: n.workers.GetUsage().Utilization,
 		TakeoverCount: n.takeovers.takeoverCount, HandoverCount: n.takeovers.handoverCount,
 		RefusalCount: n.refusalCount, RejoinCount: n.sections.GetRejoinCount(), EventCounters: n.rosters.GetEventCounters(),

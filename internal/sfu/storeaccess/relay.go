@@ -1,4 +1,4 @@
-package control
+package storeaccess
 
 import (
 	"fmt"
@@ -17,20 +17,24 @@ var errRelay = fmt.Errorf("%w: the peer that relays it has no result", store.Err
 // storeRelay lets a node that alone cannot reach the store report to a generation through a peer. All joins wait for that report.
 type storeRelay struct {
 	*storePath
+	// isOpen reports whether the generation is open.
+	isOpen func() bool
 	lastID uint64
 	// pending holds the callbacks by the ID of their requests.
 	pending map[uint64]func(store.Result, error)
 }
 
-func newStoreRelay(path *storePath) *storeRelay {
+func newStoreRelay(path *storePath, isOpen func() bool) *storeRelay {
 	// A reply to an earlier process at this address must match no request.
-	return &storeRelay{storePath: path, lastID: path.node.self.Incarnation, pending: map[uint64]func(store.Result, error){}}
+	return &storeRelay{
+		storePath: path, isOpen: isOpen, lastID: path.config.Seed, pending: map[uint64]func(store.Result, error){},
+	}
 }
 
 func (r *storeRelay) Execute(transaction store.Transaction, done func(store.Result, error)) {
-	n, index := r.node, -1
-	if r.isIsolated && !n.store.IsOpen() {
-		index = slices.IndexFunc(n.monitor.ListPeers(), r.hasReachedStore)
+	config, index := r.config, -1
+	if r.isIsolated && !r.isOpen() {
+		index = slices.IndexFunc(config.Monitor.ListPeers(), r.hasReachedStore)
 	}
 	if index < 0 {
 		r.storePath.Execute(transaction, done)
@@ -39,13 +43,15 @@ func (r *storeRelay) Execute(transaction store.Transaction, done func(store.Resu
 	r.lastID++
 	id := r.lastID
 	r.pending[id] = done
-	n.send(n.monitor.ListPeers()[index].Address, &wire.Envelope{StoreRequest: &wire.StoreRequest{ID: id, Transaction: transaction}})
-	n.loop.RunAfter(relayTimeout, func() { r.handleReply(&wire.StoreReply{ID: id}) })
+	address := config.Monitor.ListPeers()[index].Address
+	config.Network.Send(address, &wire.Envelope{StoreRequest: &wire.StoreRequest{ID: id, Transaction: transaction}})
+	config.Loop.RunAfter(relayTimeout, func() { r.handleReply(&wire.StoreReply{ID: id}) })
 }
 
 func (r *storeRelay) handleRequest(address string, request *wire.StoreRequest) {
 	r.storePath.Execute(request.Transaction, func(result store.Result, err error) {
-		r.node.send(address, &wire.Envelope{StoreReply: &wire.StoreReply{ID: request.ID, HasResult: err == nil, Result: result}})
+		reply := &wire.StoreReply{ID: request.ID, HasResult: err == nil, Result: result}
+		r.config.Network.Send(address, &wire.Envelope{StoreReply: reply})
 	})
 }
 
