@@ -100,12 +100,13 @@ func (s *Scanner) scanShare(first, last uint64) {
 	bucketCount := getBucket(last) + 1 - getBucket(first)
 	start, end := getBucket(first)+bucketCount*s.step/stepCount, getBucket(first)+bucketCount*(s.step+1)/stepCount
 	// In a large cluster the range of most steps is empty, and the read only samples the store's health.
-	roster.ListRooms(s.config.Store, start, end, func(headers []roster.Header, expiries map[string]storeclock.Time, err error) {
+	handleRooms := func(headers []roster.Header, expiries map[string]storeclock.Time, err error) {
 		if err != nil {
 			s.config.Logger.Warn("room scan failed", "error", err)
 		}
 		s.cleanRooms(headers, expiries)
-	})
+	}
+	roster.ListRooms(s.config.Store, start, end, handleRooms)
 }
 
 // getBucket returns the bucket of rooms at a position of the ring.
@@ -141,7 +142,8 @@ func (s *Scanner) cleanRooms(headers []roster.Header, removalExpiries map[string
 	}
 }
 
-// adoptIfOrphaned claims a room whose owner is not registered, or denies holding it. After a failure the next scan repeats it.
+// adoptIfOrphaned claims a room whose owner is not registered, or denies holding it. After a failure the next scan
+// repeats it.
 func (s *Scanner) adoptIfOrphaned(header roster.Header) {
 	isOwner := func(node *registry.Node) bool {
 		return node != nil && node.State == registry.StateActive && node.Incarnation == header.Owner.Incarnation
@@ -190,7 +192,8 @@ func (s *Scanner) deleteRooms(headers []roster.Header) {
 	})
 }
 
-// releaseTracker measures how long released rooms stay unchanged. A header's WriteTime cannot tell that, because it is on another host's clock.
+// releaseTracker measures how long released rooms stay unchanged. A header's WriteTime cannot tell that, because it
+// is on another host's clock.
 type releaseTracker struct {
 	loop         *eventloop.Loop
 	observations map[string]releaseObservation
@@ -223,7 +226,8 @@ func (s *Scanner) adoptExposedRooms(headers []roster.Header) {
 	for _, header := range headers {
 		isSettled := len(header.Exposure.Records) == 0
 		for _, record := range header.Exposure.Records {
-			isSettled = s.config.TrackRetirement(record.Grant) || s.config.Registry.GetNode(record.Grant.Address) != nil || isSettled
+			isRetired := s.config.TrackRetirement(record.Grant)
+			isSettled = isSettled || isRetired || s.config.Registry.GetNode(record.Grant.Address) != nil
 		}
 		if isSettled && adoptedCount < maxRepairCount {
 			adoptedCount++

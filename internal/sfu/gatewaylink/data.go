@@ -36,7 +36,8 @@ func (l *Link) isDataWindowOpen() bool {
 	return l.data.unconfirmedCost < wire.LinkDataWindow
 }
 
-// advanceRamp reports whether the ramp allows a further message now. It assumes that the gateway is as distant as the most distant peer.
+// advanceRamp reports whether the ramp allows a further message now. It assumes that the gateway is as distant as
+// the most distant peer.
 func (l *Link) advanceRamp() (isOpen bool) {
 	l.data.ramp.Advance(l.links.config.Loop.Now(), l.links.config.Monitor.GetMaxRoundTrip())
 	return l.data.ramp.IsOpen()

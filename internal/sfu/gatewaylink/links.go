@@ -3,7 +3,7 @@
 //
 // Invariants:
 //   - A gateway has at most one link. A broken link carries no connection, and is never repaired.
-//   - A connection closes once, and is sent nothing afterwards.
+//   - A connection closes once, and Connection.Send does nothing afterwards.
 //   - A member without any right is sent neither roster changes nor speakers.
 //   - Each connection receives its room's data messages in log order. None starts while the window of the
 //     connection or of its link is full.

@@ -14,11 +14,14 @@ import (
 const (
 	// RenewalInterval separates the writes of its key.
 	RenewalInterval = 400 * time.Millisecond
-	// renewalTimeout is how long a lookup waits for the next renewal. It delays the recovery of a room whose nodes fail during a partition.
+	// renewalTimeout is how long a lookup waits for the next renewal. It delays the recovery of a room whose nodes fail
+	// during a partition.
 	renewalTimeout = 1500 * time.Millisecond
-	// firstRenewalTimeout is how long a lookup waits for the first renewal of an owner that has just claimed. It delays the recovery after that owner's failure.
+	// firstRenewalTimeout is how long a lookup waits for the first renewal of an owner that has just claimed. It delays
+	// the recovery after that owner's failure.
 	firstRenewalTimeout = 450 * time.Millisecond
-	// suspicionMemory bridges the time for which a silent peer is missing from the registry: a gateway on this side removes it, and it registers again.
+	// suspicionMemory bridges the time for which a silent peer is missing from the registry: a gateway on this side
+	// removes it, and it registers again.
 	suspicionMemory = 5 * time.Second
 )
 
@@ -89,7 +92,8 @@ func (l *lookup) claimUnlessRenewed() {
 		switch {
 		case err != nil:
 			l.finish(wire.Location{})
-		case l.request.HasLostMedia, age >= renewalTimeout, isAbsent && (!l.request.WasOwnerNeverReached || age >= firstRenewalTimeout):
+		case l.request.HasLostMedia, age >= renewalTimeout,
+			isAbsent && (!l.request.WasOwnerNeverReached || age >= firstRenewalTimeout):
 			l.claimRoom()
 		case isAbsent:
 			l.Loop.RunAfter(RenewalInterval/8, readRenewal)
@@ -101,7 +105,8 @@ func (l *lookup) claimUnlessRenewed() {
 		}
 	}
 	readRenewal = func() {
-		l.Store.Execute(store.Transaction{Then: []store.Operation{{Kind: store.Get, Key: schema.GetRenewalKey(owner.Address)}}}, handleResult)
+		read := store.Operation{Kind: store.Get, Key: schema.GetRenewalKey(owner.Address)}
+		l.Store.Execute(store.Transaction{Then: []store.Operation{read}}, handleResult)
 	}
 	readRenewal()
 }

@@ -79,7 +79,9 @@ func TestRoomOfASilentOwnerIsClaimedUnlessThatOwnerRenewsItsKey(t *testing.T) {
 		})
 		renewer := lookup.NewRenewer(n, owner.Address)
 		n.Loop.RunEvery(lookup.RenewalInterval/2, func() {
-			renewer.Advance(eventloop.RunningTime(n.Loop.Now()), lookup.NodeState{Incarnation: 7, SeesPartition: isRenewing, IsServing: true})
+			renewer.Advance(eventloop.RunningTime(n.Loop.Now()), lookup.NodeState{
+				Incarnation: 7, SeesPartition: isRenewing, IsServing: true,
+			})
 		})
 		n.Loop.RunFor(time.Second)
 		n.service.HandleLocate("gateway", &wire.Locate{Room: "room", LostEpoch: owner.Epoch})

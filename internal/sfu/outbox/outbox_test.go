@@ -63,7 +63,9 @@ func TestNextOwnerDeliversTheWaitingEventsInOrderWithTheSameID(t *testing.T) {
 	for _, event := range second.attempts {
 		actual = append(actual, event.Kind)
 	}
-	expected := []outbox.EventKind{outbox.EventRoomStarted, outbox.EventMemberJoined, outbox.EventMemberLeft, outbox.EventRoomEnded}
+	expected := []outbox.EventKind{
+		outbox.EventRoomStarted, outbox.EventMemberJoined, outbox.EventMemberLeft, outbox.EventRoomEnded,
+	}
 	if !slices.Equal(actual, expected) {
 		t.Fatalf("expected %v, actual %v", expected, actual)
 	}
@@ -81,7 +83,8 @@ func TestNextOwnerRepeatsNoEventWhoseDeliveryIsStored(t *testing.T) {
 	target.Loop.RunFor(10 * time.Second)
 	first.Close()
 	if second := claimRoom(target, nil); first.counters.Delivered != 2 || !second.IsEmpty() {
-		t.Errorf("expected 2 deliveries and an empty outbox, actual %d and IsEmpty %t", first.counters.Delivered, second.IsEmpty())
+		t.Errorf("expected 2 deliveries and an empty outbox, actual %d and IsEmpty %t", first.counters.Delivered,
+			second.IsEmpty())
 	}
 }
 

@@ -29,7 +29,8 @@ func (g *Group) CheckStandbys() {
 		if link.Peer.Load.IsDraining {
 			link.retire()
 		}
-		if !link.IsRetiring() || g.source.GetMove().Target == link || !link.isCoveredBy(slices.Concat(kept, g.standbys[index+1:])) {
+		if !link.IsRetiring() || g.source.GetMove().Target == link ||
+			!link.isCoveredBy(slices.Concat(kept, g.standbys[index+1:])) {
 			kept = append(kept, link)
 		}
 	}
@@ -49,7 +50,8 @@ func (g *Group) CheckStandbys() {
 		if node == nil {
 			break
 		}
-		chosen, taken = append(chosen, node), append(taken, wire.Standby{Grant: roster.Grant{Address: node.Address}, Zone: node.Zone})
+		chosen = append(chosen, node)
+		taken = append(taken, wire.Standby{Grant: roster.Grant{Address: node.Address}, Zone: node.Zone})
 	}
 	hasReleasable := len(kept) > 0 && g.source.NeedsStandbys() && slices.ContainsFunc(g.standbys, func(link *Link) bool {
 		return link.Peer.Load.IsDraining && !slices.Contains(kept, link)
@@ -62,16 +64,18 @@ func (g *Group) CheckStandbys() {
 // mustDropStandby reports whether the header names a failed standby that is to be dropped even without a replacement.
 // One that is only silent may return until its grant expires, unless a restriction waits for it.
 func (g *Group) mustDropStandby() bool {
-	return !g.peers.config.HasStoreFailed() && slices.ContainsFunc(g.source.GetWriter().GetHeader().ListStandbys(), func(grant roster.Grant) bool {
-		link := g.GetLink(grant.Epoch)
-		return link == nil || link.isDeclined ||
-			link.HasFailed() && (g.source.HasWaitingRestriction() || link.Peer.GetDelay() >= detector.GrantLifetime)
-	})
+	return !g.peers.config.HasStoreFailed() &&
+		slices.ContainsFunc(g.source.GetWriter().GetHeader().ListStandbys(), func(grant roster.Grant) bool {
+			link := g.GetLink(grant.Epoch)
+			return link == nil || link.isDeclined ||
+				link.HasFailed() && (g.source.HasWaitingRestriction() || link.Peer.GetDelay() >= detector.GrantLifetime)
+		})
 }
 
 // GetReplaceableLink returns the first standby, or nil while it or the owner is being replaced.
 func (g *Group) GetReplaceableLink() *Link {
-	if first := g.GetLiveLink(); g.source.GetWriter() != nil && g.appointed == nil && !g.source.GetMove().IsPending && first != nil && first.rank == 0 {
+	if first := g.GetLiveLink(); g.source.GetWriter() != nil && g.appointed == nil && !g.source.GetMove().IsPending &&
+		first != nil && first.rank == 0 {
 		return first
 	}
 	return nil
@@ -102,7 +106,8 @@ func (l *Link) retire() {
 }
 
 // isCoveredBy reports whether one of others has the data messages, and can reach every client that this standby can.
-// After RetirementTimeout any live one suffices. One that has failed to reach any client of this node covers only a standby that drains, or reaches none either.
+// After RetirementTimeout any live one suffices. One that has failed to reach any client of this node covers only a
+// standby that drains, or reaches none either.
 func (l *Link) isCoveredBy(others []*Link) bool {
 	isOverdue := l.IsRetiring() && l.group.loop.Now().Sub(l.retirementTime) > RetirementTimeout
 	return slices.ContainsFunc(others, func(other *Link) bool {
@@ -179,7 +184,8 @@ func (g *Group) UpdateLoads() {
 	}
 }
 
-// sendCopiesToAppointed sends the committed state of a room without a live standby to the nodes whose grants wait for the store.
+// sendCopiesToAppointed sends the committed state of a room without a live standby to the nodes whose grants wait
+// for the store.
 // If the store has lost its data, the owner has the only copy.
 func (g *Group) sendCopiesToAppointed() {
 	if g.appointed == nil || g.GetLiveLink() != nil || !g.peers.config.HasStoreFailed() {

@@ -62,7 +62,9 @@ func (s *Peers) listSuccessors() []*registry.Node {
 	if len(s.cutOffExpiryTimes) == 0 {
 		return s.candidates
 	}
-	return slices.DeleteFunc(slices.Clone(s.candidates), func(candidate *registry.Node) bool { return s.isCutOff(candidate.Address) })
+	return slices.DeleteFunc(slices.Clone(s.candidates), func(candidate *registry.Node) bool {
+		return s.isCutOff(candidate.Address)
+	})
 }
 
 // hasBetterPathThan reports whether this standby reaches a client, and the peer at address has failed to reach any.

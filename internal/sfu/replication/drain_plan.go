@@ -22,7 +22,8 @@ const (
 	planSettleDelay = time.Second
 	// otherDrainDelay is how long the standbys' loads can lack a drain that has started together with this one.
 	otherDrainDelay = 2 * standbyHeartbeatInterval
-	// minShareGain is the difference in load, as a share of capacity, for which a drain replaces a standby that has the capacity.
+	// minShareGain is the difference in load, as a share of capacity, for which a drain replaces a standby that has the
+	// capacity.
 	minShareGain = 0.1
 	// MinFreeShare is the part of its capacity that a node must have free to receive a room. It exceeds the noise
 	// of a measured capacity, on which rooms would otherwise circle among nodes that are all nearly full.

@@ -101,7 +101,8 @@ func TestStandbysAreInOtherZonesAndStartWithASnapshot(t *testing.T) {
 	o := newOwner(t, "a", "b", "c")
 	for _, link := range o.group.ListLinks() {
 		if message := o.messages[link.Address]; link.Zone == "a" || !message.IsSnapshot || link.IsLive() {
-			t.Errorf("expected a snapshot to a standby of another zone that is not live yet, actual %+v to %s", message, link.Zone)
+			t.Errorf("expected a snapshot to a standby of another zone that is not live yet, actual %+v to %s", message,
+				link.Zone)
 		}
 	}
 }
@@ -147,7 +148,8 @@ func TestReplicaKeepsItsRosterAgainstAnOlderSnapshot(t *testing.T) {
 	// Member 2 has been removed at version 3, and member 4 has joined.
 	replica.Apply(newSnapshot(4, 1, 4), 0)
 	replica.Apply(newSnapshot(2, 1, 2), 0)
-	if version := replica.GetStatus().RosterVersion; version != 4 || replica.GetMember(2) != nil || replica.GetMember(4) == nil {
+	if version := replica.GetStatus().RosterVersion; version != 4 || replica.GetMember(2) != nil ||
+		replica.GetMember(4) == nil {
 		t.Errorf("expected members 1 and 4 at version 4, actual %+v at %d", replica.ListMembers(), version)
 	}
 }

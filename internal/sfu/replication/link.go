@@ -67,7 +67,8 @@ func (l *Link) IsLive() bool { return l.ackedSequence > 0 && !l.HasFailed() }
 
 // HasFailed reports whether the standby has declined its grant, is silent, or has restarted.
 func (l *Link) HasFailed() bool {
-	return l.isDeclined || l.Peer.IsDown(detector.StandbyTimeout) || l.Peer.Incarnation != 0 && l.Peer.Incarnation != l.Incarnation
+	return l.isDeclined || l.Peer.IsDown(detector.StandbyTimeout) ||
+		l.Peer.Incarnation != 0 && l.Peer.Incarnation != l.Incarnation
 }
 
 // hasExited reports whether the process that holds the grant has announced its exit.
@@ -170,7 +171,8 @@ func (l *Link) SendChanges() {
 		l.takeChanges(message)
 	}
 	l.takeRosterDelta(message)
-	message.IsAckOptional = l.ackedSequence >= l.snapshotSequence && len(l.waiters) == 0 && l.ackedVersion >= message.RosterVersion
+	message.IsAckOptional = l.ackedSequence >= l.snapshotSequence && len(l.waiters) == 0 &&
+		l.ackedVersion >= message.RosterVersion
 	l.sendMessage(message)
 }
 

@@ -141,7 +141,8 @@ func (s *Peers) chooseStandby(candidates []*registry.Node, earlier []wire.Standb
 		if isTaken || !s.canStandBy(candidate) {
 			continue
 		}
-		score := placement.ScoreStandby(peer.Load, s.assignedCounts[min(len(earlier), wire.MaxStandbys-1)][candidate.Address], isSameZone)
+		score := placement.ScoreStandby(peer.Load,
+			s.assignedCounts[min(len(earlier), wire.MaxStandbys-1)][candidate.Address], isSameZone)
 		if best == nil || score < bestScore {
 			best, bestScore = candidate, score
 		}
@@ -159,7 +160,8 @@ func (s *Peers) ChooseDestination(getScore func(*liveness.Peer) float64) (best *
 	bestScore = math.Inf(1)
 	for _, candidate := range s.listSuccessors() {
 		peer := s.config.Monitor.GetPeer(candidate.Address)
-		if score := getScore(peer); score < bestScore && s.canStandBy(candidate) && !peer.Load.IsDegraded() && !peer.Load.IsStoreUnreachable {
+		if score := getScore(peer); score < bestScore && s.canStandBy(candidate) && !peer.Load.IsDegraded() &&
+			!peer.Load.IsStoreUnreachable {
 			best, bestScore = candidate, score
 		}
 	}
@@ -188,7 +190,8 @@ func (s *Peers) Rebalance(reservedCount int) {
 			continue
 		}
 		successor := first.findUnreliableSuccessor()
-		firstScore, bestScore := getScore(first.Address, first.Zone, -1), getScore(best.Address, best.Zone, g.source.GetReservedCount())
+		firstScore := getScore(first.Address, first.Zone, -1)
+		bestScore := getScore(best.Address, best.Zone, g.source.GetReservedCount())
 		if successor == nil && placement.IsWorthReplacing(firstScore, bestScore, reservedCount) {
 			successor = best
 		}

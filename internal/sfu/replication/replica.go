@@ -140,7 +140,8 @@ func (r *Replica) putMember(state wire.MemberState, clockOffset time.Duration) {
 			media.TransportSequence += secondStandbySequenceLead
 		}
 	}
-	if previous := r.members.Get(id); r.IsOffered(previous) && (previous.Session.ID != state.Session.ID || !r.IsOffered(&state)) {
+	if previous := r.members.Get(id); r.IsOffered(previous) &&
+		(previous.Session.ID != state.Session.ID || !r.IsOffered(&state)) {
 		r.removeMember(id)
 	}
 	r.members.Put(id, &state)

@@ -13,7 +13,8 @@ func (s *Peers) describePeer(peer *liveness.Peer, zone string, addedCount int) d
 }
 
 func (g *Group) describeSuccessor(candidate *registry.Node) detector.StandbyPeer {
-	return g.peers.describePeer(g.peers.config.Monitor.GetPeer(candidate.Address), candidate.Zone, g.source.GetReservedCount())
+	return g.peers.describePeer(g.peers.config.Monitor.GetPeer(candidate.Address), candidate.Zone,
+		g.source.GetReservedCount())
 }
 
 // findUnreliableSuccessor returns the unreliable peer that should replace this first standby, or nil.
@@ -22,7 +23,8 @@ func (l *Link) findUnreliableSuccessor() *registry.Node {
 		return nil
 	}
 	peers := l.group.peers
-	return detector.FindUnreliableSuccessor(peers.describePeer(l.Peer, l.Zone, 0), func(yield func(*registry.Node, detector.StandbyPeer) bool) {
+	first := peers.describePeer(l.Peer, l.Zone, 0)
+	return detector.FindUnreliableSuccessor(first, func(yield func(*registry.Node, detector.StandbyPeer) bool) {
 		for _, candidate := range peers.listSuccessors() {
 			if peers.canStandBy(candidate) && !yield(candidate, l.group.describeSuccessor(candidate)) {
 				return
@@ -32,5 +34,6 @@ func (l *Link) findUnreliableSuccessor() *registry.Node {
 }
 
 func (l *Link) isNeededInsteadOf(other *registry.Node) bool {
-	return l.group.peers.describePeer(l.Peer, l.Zone, 0).IsNeededInsteadOf(l.group.describeSuccessor(other)) && !l.isCutOffFromClients()
+	return l.group.peers.describePeer(l.Peer, l.Zone, 0).IsNeededInsteadOf(l.group.describeSuccessor(other)) &&
+		!l.isCutOffFromClients()
 }

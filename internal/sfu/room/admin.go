@@ -27,7 +27,9 @@ func (r *Room) runAdminRequest(request *wire.AdminRequest, reply func(wire.Admin
 	case wire.AdminFindJoin:
 		r.findJoin(request, reply)
 	case wire.AdminCancelJoin:
-		r.commitCancellation(request.Identity, request.RequestID, func(err *protocol.Error) { reply(wire.AdminReply{Error: err}) })
+		r.commitCancellation(request.Identity, request.RequestID, func(err *protocol.Error) {
+			reply(wire.AdminReply{Error: err})
+		})
 	case wire.AdminEndRoom:
 		r.endMeeting(request, reply)
 	case wire.AdminRemove:
@@ -37,7 +39,9 @@ func (r *Room) runAdminRequest(request *wire.AdminRequest, reply func(wire.Admin
 	case wire.AdminGetStats:
 		r.queryIdentityStats(request, reply)
 	default:
-		reply(wire.AdminReply{Error: &protocol.Error{Code: protocol.ErrorNotFound, Message: fmt.Sprintf("action %d is unknown", request.Action)}})
+		reply(wire.AdminReply{
+			Error: &protocol.Error{Code: protocol.ErrorNotFound, Message: fmt.Sprintf("action %d is unknown", request.Action)},
+		})
 	}
 }
 
@@ -87,7 +91,8 @@ func (r *Room) enforceEnd(version uint64, reply func(wire.AdminReply)) {
 	r.enforceRestriction(enforcement.Restriction{Version: version, CoversEveryone: true}, reply)
 }
 
-// stageEnd stages the leaves of all members, in steps that each hold the loop briefly. It includes those who join meanwhile.
+// stageEnd stages the leaves of all members, in steps that each hold the loop briefly. It includes those who join
+// meanwhile.
 func (r *Room) stageEnd(isUnannounced bool, reply func(wire.AdminReply)) {
 	staged := r.writer.Staged
 	records := staged.ListRecords()

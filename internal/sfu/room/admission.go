@@ -9,7 +9,8 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-// identityBurstUnits exceeds a connection's burst, because messages that a gateway has accepted may arrive together after a stall.
+// identityBurstUnits exceeds a connection's burst, because messages that a gateway has accepted may arrive together
+// after a stall.
 const identityBurstUnits = 2 * wire.BurstUnits
 
 // chargeUnits applies the rate limit to an identity, across its connections and joins. It refuses a if that is exceeded.
@@ -30,7 +31,8 @@ func (a *attachment) handleRequest(request *wire.Request) {
 		a.cancelJoin()
 	case a.member == nil:
 	// A client repeats its unacknowledged data after each resume. A charge for that would leave it less than its rate.
-	case data != nil && !bool(data.IsUnreliable) && data.Sequence <= a.member.getAcceptedSequence(), a.chargeUnits(a.member.state.Record.Identity, request.Units):
+	case data != nil && !bool(data.IsUnreliable) && data.Sequence <= a.member.getAcceptedSequence(),
+		a.chargeUnits(a.member.state.Record.Identity, request.Units):
 		a.member.handleRequest(&request.Message)
 	}
 }
@@ -40,19 +42,24 @@ func (a *attachment) cancelJoin() {
 	r, request := a.room, &a.Request.Member
 	a.isCancelled = true
 	r.runAfterLoad(func() {
-		r.commitCancellation(request.Identity, request.RequestID, func(err *protocol.Error) { a.Refuse(cmp.Or(err, wire.NewCancelledError())) })
+		r.commitCancellation(request.Identity, request.RequestID, func(err *protocol.Error) {
+			a.Refuse(cmp.Or(err, wire.NewCancelledError()))
+		})
 	})
 }
 
-// commitCancellation calls done with nil once no attempt of the join with identity and requestID has a member, or can add one.
+// commitCancellation calls done with nil once no attempt of the join with identity and requestID has a member, or
+// can add one.
 func (r *Room) commitCancellation(identity, requestID string, done func(*protocol.Error)) {
 	if cancelled := r.members.Get(r.writer.Staged.FindRequest(identity, requestID)); cancelled != nil {
 		cancelled.markLeaving()
 	}
 	if !r.writer.StageCancellation(identity, requestID) {
-		done(&protocol.Error{Code: protocol.ErrorRateLimited, IsFatal: true, RetryAfterMillis: roster.Retention.Milliseconds(), Message: fmt.Sprintf(
-			"the cancellation is not stored: the limit in %s is %d for an identity and %d for a room", roster.Retention, roster.MaxIdentityCancellations, roster.MaxRoomCancellations,
-		)})
+		done(&protocol.Error{
+			Code: protocol.ErrorRateLimited, IsFatal: true, RetryAfterMillis: roster.Retention.Milliseconds(),
+			Message: fmt.Sprintf("the cancellation is not stored: the limit in %s is %d for an identity and %d for a room",
+				roster.Retention, roster.MaxIdentityCancellations, roster.MaxRoomCancellations),
+		})
 		return
 	}
 	// The write also proves that no later owner has admitted the join.
@@ -110,6 +117,8 @@ func (r *Room) findJoin(request *wire.AdminRequest, reply func(wire.AdminReply))
 	}
 	r.writer.StageHeader()
 	r.writer.RunAfterCommit(func() {
-		reply(wire.AdminReply{Error: &protocol.Error{Code: protocol.ErrorNotFound, Message: "the room has not accepted this join"}})
+		reply(wire.AdminReply{
+			Error: &protocol.Error{Code: protocol.ErrorNotFound, Message: "the room has not accepted this join"},
+		})
 	})
 }

@@ -63,7 +63,8 @@ func (m *Member) sendSnapshot() {
 	a.sendJoined(joined, m.encodeVisibleMembers())
 }
 
-// sendSnapshotIfBehind sends the whole roster if the log does not lead from the client's version to the room's, or costs more.
+// sendSnapshotIfBehind sends the whole roster if the log does not lead from the client's version to the room's, or
+// costs more.
 func (m *Member) sendSnapshotIfBehind() (isSent bool) {
 	if m.room.writer == nil {
 		return false
@@ -90,7 +91,8 @@ func (m *Member) clearMaxRosterVersion() {
 func (m *Member) hasOtherHistory(rosterVersion uint64) bool {
 	r := m.room
 	return r.writer != nil &&
-		(rosterVersion > cmp.Or(m.state.MaxRosterVersion, r.rosterVersion) || r.writer.GetHeader().LostVersions.ContainsExclusive(rosterVersion))
+		(rosterVersion > cmp.Or(m.state.MaxRosterVersion, r.rosterVersion) ||
+			r.writer.GetHeader().LostVersions.ContainsExclusive(rosterVersion))
 }
 
 // sendMissingChanges sends the committed changes after the attachment's version, at once or in its turn.

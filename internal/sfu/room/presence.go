@@ -45,7 +45,8 @@ func (m *Member) updateAbsence() (isOverdue bool) {
 	return m.state.AbsenceDuration > MemberTimeout && (r.writer == nil || !r.writer.IsInUpgradeGrace(m.state.Record.ID))
 }
 
-// mayAwaitLostGateway reports whether the member has no media, and its last gateway has fallen silent or exited while it was connected there.
+// mayAwaitLostGateway reports whether the member has no media, and its last gateway has fallen silent or exited
+// while it was connected there.
 // The member may reach no other, and that one cannot report its resumes.
 func (m *Member) mayAwaitLostGateway() bool {
 	service := m.room.service

@@ -88,7 +88,8 @@ func (m *Member) isTokenVoid(request *wire.Attach) bool {
 
 func newStaleAttemptError(attempt, latestAttempt uint32) *protocol.Error {
 	return &protocol.Error{
-		Code: protocol.ErrorStaleAttempt, Message: fmt.Sprintf("attempt %d is superseded by attempt %d", attempt, latestAttempt),
+		Code:    protocol.ErrorStaleAttempt,
+		Message: fmt.Sprintf("attempt %d is superseded by attempt %d", attempt, latestAttempt),
 	}
 }
 
@@ -169,14 +170,17 @@ func (r *Room) answerResume(resume waitingResume) {
 }
 
 func (r *Room) dropClosedResumes() {
-	r.resumes.waiting = slices.DeleteFunc(r.resumes.waiting, func(resume waitingResume) bool { return resume.attachment.IsClosed() })
+	r.resumes.waiting = slices.DeleteFunc(r.resumes.waiting, func(resume waitingResume) bool {
+		return resume.attachment.IsClosed()
+	})
 }
 
 func (r *Room) hasUncommittedResumes() bool {
 	return r.writer != nil && !r.isClosed && (len(r.resumes.waiting) > 0 || r.writer.HasStagedAttempts())
 }
 
-// loadAttempts follows the claim. It checks the provisional attachment against the stored attempts, which the replica may have lacked.
+// loadAttempts follows the claim. It checks the provisional attachment against the stored attempts, which the
+// replica may have lacked.
 func (m *Member) loadAttempts() {
 	writer, replicated := m.room.writer, m.state
 	stored := writer.GetAttempts(m.state.Record.ID)

@@ -9,7 +9,8 @@ const (
 	// maxResumeCommits bounds a node's transactions in flight that only confirm resumes. A gateway's
 	// crash causes one for each room. A higher limit confirms them sooner, and delays joins meanwhile.
 	maxResumeCommits = 32
-	// A transaction counts toward that limit for at most resumeCommitTimeout, so that rooms which cannot commit block no others.
+	// A transaction counts toward that limit for at most resumeCommitTimeout, so that rooms which cannot commit block no
+	// others.
 	resumeCommitTimeout = time.Second
 )
 

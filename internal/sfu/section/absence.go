@@ -21,7 +21,8 @@ const (
 	maxCheckGap = 200 * time.Millisecond
 	// A member is unresponsive once its checks have been unanswered for its round trip plus unresponsiveMargin.
 	unresponsiveMargin = 300 * time.Millisecond
-	// For returnMemory after a member's return, a further outage is not proven, since the listeners' gaps around it would add up.
+	// For returnMemory after a member's return, a further outage is not proven, since the listeners' gaps around it
+	// would add up.
 	returnMemory = 30 * time.Second
 )
 
@@ -53,16 +54,17 @@ func (m *Member) isAbsenceProvable() bool {
 		return false
 	case m.state.Session.Replica == nil:
 		// A client that has answered the offer keeps checking this node.
-		return m.state.Session.RemoteFingerprint != "" && m.entry.GetConnection() != nil
+		return m.state.Session.RemoteFingerprint != "" && m.isAttached()
 	default:
 		return m.state.Session.Replica.Media.IsOffline
 	}
 }
 
-// isAttachedWithoutMedia reports whether a gateway routes the member to this node, which has its keys and gets none of its media.
+// isAttachedWithoutMedia reports whether a gateway routes the member to this node, which has its keys and gets none
+// of its media.
 func (m *Member) isAttachedWithoutMedia() bool {
 	current := m.getSession()
-	return m.entry.GetConnection() != nil && current != nil && m.state.Session.Replica != nil && (!current.HasInput() || current.IsOffline())
+	return m.isAttached() && current != nil && m.state.Session.Replica != nil && (!current.HasInput() || current.IsOffline())
 }
 
 func (m *Member) probeAbsence() {
@@ -78,7 +80,10 @@ func (m *Member) probeAbsence() {
 	if proof.sessionID != m.state.Session.ID {
 		proof.sessionID, proof.startTime, proof.checkTime = m.state.Session.ID, 0, 0
 	}
-	m.section.service.Workers.SendCommand(mediaplane.ProbeAbsence{Key: session.NewKey(m.section.key, m.state), IsForProof: true, SendsCheck: now.Sub(proof.checkTime) >= absenceCheckInterval})
+	m.section.service.Workers.SendCommand(mediaplane.ProbeAbsence{
+		Key: session.NewKey(m.section.key, m.state), IsForProof: true,
+		SendsCheck: now.Sub(proof.checkTime) >= absenceCheckInterval,
+	})
 }
 
 // HandleAbsenceProbe takes the worker's answer to a mediaplane.ProbeAbsence.
@@ -87,7 +92,8 @@ func (m *Member) HandleAbsenceProbe(result mediaplane.AbsenceProbed) {
 	delay := connectionMargin
 	if replica != nil {
 		delay = replica.Media.RTT + absenceMargin
-		proof.isUnresponsive = result.UnansweredTime != 0 && result.Time.Sub(result.UnansweredTime) >= replica.Media.RTT+unresponsiveMargin
+		proof.isUnresponsive = result.UnansweredTime != 0 &&
+			result.Time.Sub(result.UnansweredTime) >= replica.Media.RTT+unresponsiveMargin
 	}
 	if !result.IsForProof {
 		return
@@ -96,7 +102,8 @@ func (m *Member) HandleAbsenceProbe(result mediaplane.AbsenceProbed) {
 		proof.startTime = 0
 	}
 	switch {
-	case result.ReceiveTime != 0 && (replica == nil || result.ReceiveTime >= cmp.Or(proof.startTime, result.Time.Add(-delay))):
+	case result.ReceiveTime != 0 &&
+		(replica == nil || result.ReceiveTime >= cmp.Or(proof.startTime, result.Time.Add(-delay))):
 		proof.returnTime, proof.startTime = result.Time, 0
 	case !m.isAbsenceProvable():
 		proof.startTime = 0

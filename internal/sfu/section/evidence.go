@@ -73,7 +73,8 @@ func (s *Section) IsCoveredBy(link *replication.Link) bool {
 // HasClientKnownTo reports whether some member is connected, and has answered an offer that lists the standby.
 func (s *Section) HasClientKnownTo(link *replication.Link) bool {
 	return s.hasMember(func(m *Member) bool {
-		return m.IsConnected() && (link.CanReach(m.state) || m.getSession().IsListed(link.Epoch) && m.state.Session.ICE.RemoteUsername != "")
+		return m.IsConnected() &&
+			(link.CanReach(m.state) || m.getSession().IsListed(link.Epoch) && m.state.Session.ICE.RemoteUsername != "")
 	})
 }
 
@@ -93,7 +94,7 @@ func (s *Section) CheckConnectionAttempts() (failed []*wire.MemberState, connect
 			HasHadMedia: m.negotiator.GetConnectTime() != 0, IsNodeSilent: service.MediaPath.IsOutboundSilent(),
 		}) {
 		case detector.AttemptOverdue:
-			if m.entry.GetConnection() != nil && s.standbys.GetLiveLink() != nil {
+			if m.isAttached() && s.standbys.GetLiveLink() != nil {
 				m.replaceSession("the client has not reached the room's owner")
 			}
 		case detector.AttemptJustFailed:
@@ -135,7 +136,8 @@ func (m *Member) hasVideo(direction forwarder.Direction) bool {
 	}
 }
 
-// hasStalledHandshakes reports whether the handshakes of two sessions have stalled, since the first of which no handshake has completed on this node.
+// hasStalledHandshakes reports whether the handshakes of two sessions have stalled, since the first of which no
+// handshake has completed on this node.
 func (m *Member) hasStalledHandshakes() bool {
 	return m.stalledSessionTime > m.section.service.MediaPath.GetHandshakeTime() && m.getSession().IsHandshakeStalled()
 }

@@ -41,6 +41,8 @@ type Member struct {
 	departureTime eventloop.Time
 }
 
+func (m *Member) isAttached() bool { return m.entry.GetConnection() != nil }
+
 func (m *Member) isProtected() bool {
 	return m.section.standbys.IsProtected(m.state)
 }
@@ -122,7 +124,7 @@ func (m *Member) IsSettled(sessionID uint64) bool {
 
 // QueryStats implements room.Media.
 func (m *Member) QueryStats(done func(wire.MemberStats)) {
-	stats := wire.MemberStats{IsAttached: m.entry.GetConnection() != nil, IsProtected: m.isProtected()}
+	stats := wire.MemberStats{IsAttached: m.isAttached(), IsProtected: m.isProtected()}
 	if m.getSession() == nil {
 		done(stats)
 		return

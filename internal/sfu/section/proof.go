@@ -21,7 +21,8 @@ const (
 	// A client that follows a standby beyond a partition becomes unreachable within these limits after the standby's last
 	// message. Wider ones include more outages of a sender's own link, during which its listeners rejoin.
 	minDepartureDelay, maxDepartureDelay = 400 * time.Millisecond, 1500 * time.Millisecond
-	// An outage is the member's own if one term lasts from ownOutageLead before the worker's report until ownOutageLag after it.
+	// An outage is the member's own if one term lasts from ownOutageLead before the worker's report until ownOutageLag
+	// after it.
 	// The lead exceeds the 700 ms that the report takes, and the lag the time in which a failure ends the term.
 	ownOutageLead, ownOutageLag = time.Second, 500 * time.Millisecond
 	// So is a handshake that has taken failedHandshakeTime of one term. The client asks for another session after 5 s.
@@ -119,9 +120,13 @@ func (s *Section) sendBeaconProof() {
 		}
 	}
 	for _, m := range s.members.ListValues() {
-		if publishing := m.state.GetEffectiveRecord().Publishing; publishing != (protocol.Publishing{}) && m.state.Record.Rights.CanPublish &&
+		publishing := m.state.GetEffectiveRecord().Publishing
+		if publishing != (protocol.Publishing{}) && m.state.Record.Rights.CanPublish &&
 			(m.isMediaExpected() || m.isReturnAwaited()) {
-			sender := beacon.Sender{MemberID: m.state.Record.ID, Publishing: publishing, IsInherited: !m.entry.HasJoinedThisOwner(), HasOwnOutage: m.hasOwnOutage()}
+			sender := beacon.Sender{
+				MemberID: m.state.Record.ID, Publishing: publishing, IsInherited: !m.entry.HasJoinedThisOwner(),
+				HasOwnOutage: m.hasOwnOutage(),
+			}
 			sender.AbsenceTime, sender.IsUnresponsive = m.absence.provenTime, m.absence.isUnresponsive
 			if !sender.IsInherited {
 				sender.ConnectTime = m.negotiator.GetConnectTime()
@@ -129,7 +134,8 @@ func (s *Section) sendBeaconProof() {
 			proof.Senders = append(proof.Senders, sender)
 		}
 	}
-	if service := s.service; service.Loop.Now().Sub(state.rosterTerm.End) >= rosterReadInterval && !s.mayBeSuperseded() && !s.mayBeClaimedElsewhere() {
+	if service := s.service; service.Loop.Now().Sub(state.rosterTerm.End) >= rosterReadInterval && !s.mayBeSuperseded() &&
+		!s.mayBeClaimedElsewhere() {
 		proof.UnmovedRosterTime = min(state.clusterTerm.End, service.gatewayInputTime.Add(claimDelay))
 		for _, m := range s.members.ListValues() {
 			if m.state.Session.Replica != nil && m.isMediaExpected() {
@@ -138,7 +144,9 @@ func (s *Section) sendBeaconProof() {
 		}
 	}
 	if state.unknownSender != 0 && s.roster.GetWriter() == nil {
-		proof.Senders = append(proof.Senders, beacon.Sender{MemberID: state.unknownSender, Publishing: protocol.Publishing{Microphone: true}})
+		proof.Senders = append(proof.Senders, beacon.Sender{
+			MemberID: state.unknownSender, Publishing: protocol.Publishing{Microphone: true},
+		})
 	}
 	s.service.Workers.SendCommand(mediaplane.SetProof{Room: s.key, Proof: proof})
 }
@@ -171,7 +179,9 @@ func (m *Member) detectOwnOutage() {
 	case m.state.Session.Replica == nil:
 		outage = beacon.Term{Start: current.GetStartTime(), End: current.GetStartTime().Add(failedHandshakeTime)}
 	case current.HasInput() && current.IsOffline() && m.state.Session.Replica.Media.IsOffline:
-		outage = beacon.Term{Start: current.GetUnreachableTime().Add(-ownOutageLead), End: current.GetUnreachableTime().Add(ownOutageLag)}
+		outage = beacon.Term{
+			Start: current.GetUnreachableTime().Add(-ownOutageLead), End: current.GetUnreachableTime().Add(ownOutageLag),
+		}
 	default:
 		return
 	}
@@ -193,7 +203,8 @@ func (m *Member) hasOwnOutage() bool {
 	case !current.HasInput():
 		return current.WasOfflineAtTakeover() || current.IsInherited() && m.section.takeover.IsDrain
 	case termStart == state.departureTime:
-		return current.GetUnreachableTime() != 0 && current.GetUnreachableTime().Sub(state.standbySilenceTime) <= minDepartureDelay
+		return current.GetUnreachableTime() != 0 &&
+			current.GetUnreachableTime().Sub(state.standbySilenceTime) <= minDepartureDelay
 	default:
 		return drainTime != 0 && termStart == drainTime
 	}
@@ -204,7 +215,8 @@ func (m *Member) hasOwnOutage() bool {
 func (m *Member) isMediaExpected() bool {
 	state, replica := m.state, m.state.Session.Replica
 	isOffline := replica != nil && replica.Media.IsOffline && !m.section.service.MediaPath.IsSilent()
-	isClosed := state.HasClosedConnection && (m.getSession() == nil || isOffline) && (m.negotiator.GetConnectTime() != 0 || !m.negotiator.WasConnectingAtTakeover())
+	isClosed := state.HasClosedConnection && (m.getSession() == nil || isOffline) &&
+		(m.negotiator.GetConnectTime() != 0 || !m.negotiator.WasConnectingAtTakeover())
 	isNew := m.entry.HasJoinedThisOwner() && m.negotiator.GetConnectTime() == 0
 	return !isNew && !isClosed && !state.IsLeaving && !state.Record.IsSignallingOnly
 }

@@ -16,16 +16,20 @@ const reclaimDelay = 6 * time.Second
 // could take over, and its own link works: it answers ICE checks, or has connected to a gateway since.
 func (m *Member) isReclaimable() bool {
 	connection, current, now := m.entry.GetConnection(), m.getSession(), m.section.loop.Now()
-	if connection == nil || current == nil || !current.IsOffline() || m.departureTime <= current.GetStartTime() || now.Sub(m.departureTime) < reclaimDelay {
+	if connection == nil || current == nil || !current.IsOffline() || m.departureTime <= current.GetStartTime() ||
+		now.Sub(m.departureTime) < reclaimDelay {
 		return false
 	}
 	// After an outage of its own, a client's media trails its resume.
-	return current.IsPathAlive() || connection.ArrivalTime > m.departureTime && now.Sub(connection.ArrivalTime) >= 2*returnTimeout
+	return current.IsPathAlive() ||
+		connection.ArrivalTime > m.departureTime && now.Sub(connection.ArrivalTime) >= 2*returnTimeout
 }
 
-// ReclaimClients replaces the sessions of such clients once they are attached, and a write has shown that this node is the owner.
+// ReclaimClients replaces the sessions of such clients once they are attached, and a write has shown that this node
+// is the owner.
 func (s *Section) ReclaimClients() {
-	if s.roster.GetWriter() == nil || s.isReclaiming || s.standbys.GetLossTime() == 0 || !slices.ContainsFunc(s.members.ListValues(), (*Member).isReclaimable) {
+	if s.roster.GetWriter() == nil || s.isReclaiming || s.standbys.GetLossTime() == 0 ||
+		!slices.ContainsFunc(s.members.ListValues(), (*Member).isReclaimable) {
 		return
 	}
 	s.isReclaiming = true

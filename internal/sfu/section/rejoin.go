@@ -31,7 +31,7 @@ func (m *Member) handleRejoin(request *protocol.Rejoin) {
 // HandleIgnoredNomination replaces the session, since the client still receives beacons and requests no rejoin.
 // A detached client could not get the offer, so it keeps its downlink until it has attached.
 func (m *Member) HandleIgnoredNomination() {
-	if m.entry.GetConnection() != nil {
+	if m.isAttached() {
 		m.replaceSession("the client sends no media on the nominated path")
 	}
 }
@@ -61,7 +61,8 @@ func (m *Member) checkRejoinCause() {
 // hasOnlySignalling reports whether the member is attached, and has stopped exchanging media with this node.
 func (m *Member) hasOnlySignalling() bool {
 	current := m.getSession()
-	return m.entry.GetConnection() != nil && current != nil && current.IsNominated() && current.GetUnreachableTime() != 0 && m.section.loop.Now().Sub(current.GetUnreachableTime()) >= returnTimeout
+	return m.isAttached() && current != nil && current.IsNominated() && current.GetUnreachableTime() != 0 &&
+		m.section.loop.Now().Sub(current.GetUnreachableTime()) >= returnTimeout
 }
 
 // replaceDepartedSessions covers every member, since those that follow one standby miss no media from each other.
@@ -79,7 +80,8 @@ func (m *Member) replaceSessionIfRestartFailed() {
 	s, current, now := m.section, m.getSession(), m.section.loop.Now()
 	switch {
 	case current == nil:
-	case m.entry.GetConnection() == nil || !current.IsRestartCheckedOnlyByStandby() || s.service.MediaPath.IsSilent() || now.Sub(s.beaconProof.standbySilenceTime) <= maxDepartureAge:
+	case !m.isAttached() || !current.IsRestartCheckedOnlyByStandby() || s.service.MediaPath.IsSilent() ||
+		now.Sub(s.beaconProof.standbySilenceTime) <= maxDepartureAge:
 		m.standbyOnlyTime = 0
 	case now.Sub(cmp.Or(m.standbyOnlyTime, now)) >= returnTimeout:
 		m.replaceSession("the ICE restart has reached only a standby")

@@ -127,7 +127,8 @@ func (s *Section) IterateStates() iter.Seq[*wire.MemberState] {
 
 // GetSessionMember returns the member whose present session has key, or nil.
 func (s *Section) GetSessionMember(key mediaplane.SessionKey) *Member {
-	if member := s.members.Get(key.MemberID); member != nil && member.getSession() != nil && member.state.Session.ID == key.SessionID {
+	if member := s.members.Get(key.MemberID); member != nil && member.getSession() != nil &&
+		member.state.Session.ID == key.SessionID {
 		return member
 	}
 	return nil

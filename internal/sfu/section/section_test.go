@@ -67,14 +67,17 @@ func newNode() *testNode {
 	n.gateways = gatewaylink.New(gatewaylink.Config{Loop: n.loop, Monitor: monitor, Network: n})
 	service := section.NewService(section.Config{
 		Loop: n.loop, Random: rand.New(rand.NewPCG(1, 2)), RecordStart: func() {}, Monitor: monitor,
-		Workers:   scheduler.NewPool(scheduler.Config{Loop: n.loop, Workers: testWorkers{}, GetRunningTime: monitor.GetRunningTime}),
+		Workers: scheduler.NewPool(scheduler.Config{Loop: n.loop, Workers: testWorkers{},
+			GetRunningTime: monitor.GetRunningTime}),
 		Cluster:   &detector.Cluster{Loop: n.loop, Monitor: monitor},
 		MediaPath: detector.NewMediaPath(n.loop, monitor.GetRunningTime, logger),
 	})
 	key := mediaplane.RoomKey{Name: "room", Epoch: 1}
 	service.Workers.SendCommand(mediaplane.OpenRoom{Room: key})
 	peers := replication.NewPeers(replication.Config{Loop: n.loop})
-	n.Section = section.New(service, key, logger, n, replication.NewGroup(replication.GroupConfig{Room: key.Name, Peers: peers}))
+	n.Section = section.New(service, key, logger, n, replication.NewGroup(replication.GroupConfig{
+		Room: key.Name, Peers: peers,
+	}))
 	return n
 }
 

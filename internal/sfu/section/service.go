@@ -6,7 +6,7 @@
 // Invariants:
 //   - Session IDs rise within a section, and pass those of its earlier owners and its dropped standbys.
 //   - A proof covers only times at which no standby can have taken the section over unnoticed.
-//   - Sessions that seem to have followed another node are replaced only after a write or that node's own report.
+//   - The sessions that a cut-off standby seems to have taken are reclaimed only after a write, or on its own report.
 //   - A guess about a later owner only sends clients to other gateways. It answers no request.
 package section
 

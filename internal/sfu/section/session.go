@@ -73,7 +73,7 @@ func (m *Member) startSession() {
 // replaceSession tells the client to rejoin. A detached one is told when it attaches.
 func (m *Member) replaceSession(reason string) {
 	m.section.logger.Info("session replaced", "member", m.state.Record.ID, "reason", reason)
-	if m.entry.GetConnection() == nil {
+	if !m.isAttached() {
 		m.negotiator.End()
 		return
 	}
@@ -131,20 +131,24 @@ func (m *Member) HandleSlots(slots protocol.Slots) {
 	m.getSession().SendSlots(slots)
 }
 
-// listInitialStandbys returns the standbys for the first offer of the member's next session. They are listed only after a failure
-// to connect, or a loss of the path while no client answers this node, to tell a fault of this node from one of the client.
+// listInitialStandbys returns the standbys for the first offer of the member's next session. They are listed only
+// after a failure to connect, or a loss of the path while no client answers this node, to tell a fault of this node
+// from one of the client.
 func (m *Member) listInitialStandbys() []*replication.Link {
 	service := m.section.service
-	hasPathFailed := m.getSession() != nil && (m.getSession().IsConnecting() || m.getSession().IsHandshakeStalled()) || m.hasOnlySignalling() && service.MediaPath.IsOutboundSilent()
+	hasPathFailed := m.getSession() != nil && (m.getSession().IsConnecting() || m.getSession().IsHandshakeStalled()) ||
+		m.hasOnlySignalling() && service.MediaPath.IsOutboundSilent()
 	if !service.MediaPath.HasFault() && !hasPathFailed {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(m.section.standbys.ListLinks()), func(link *replication.Link) bool { return !link.IsLive() })
+	return slices.DeleteFunc(slices.Clone(m.section.standbys.ListLinks()), func(link *replication.Link) bool {
+		return !link.IsLive()
+	})
 }
 
 // needsFirstSession is false for a detached member, which is queued again when it attaches.
 func (m *Member) needsFirstSession() bool {
-	return !m.section.isClosed && m.section.members.Get(m.state.Record.ID) == m && m.entry.GetConnection() != nil && m.getSession() == nil
+	return !m.section.isClosed && m.section.members.Get(m.state.Record.ID) == m && m.isAttached() && m.getSession() == nil
 }
 
 // HandleEncodings passes the worker's choice of layers to the client.

@@ -60,7 +60,8 @@ func (s *Section) checkAwaitedSenders() {
 		if m == nil {
 			return s.roster.GetWriter() != nil
 		}
-		return m.state.IsLeaving || m.state.HasQuit() || m.state.Record.IsSignallingOnly || !m.state.GetEffectiveRecord().Publishing.Microphone ||
+		return m.state.IsLeaving || m.state.HasQuit() || m.state.Record.IsSignallingOnly ||
+			!m.state.GetEffectiveRecord().Publishing.Microphone ||
 			m.getSession() != nil && m.getSession().HasInput()
 	})
 	s.reportSpeakers()
@@ -79,17 +80,21 @@ func (s *Section) RunTick() {
 func (s *Section) reportSpeakers() {
 	list := &s.speakers
 	// The speakers may only seem to have stopped, and the clients must go on expecting them. A later tick reports the list.
-	if s.service.mayHaveLostClients() && len(list.awaitedIDs) == 0 && list.reported != nil && len(list.detected.Active) < len(list.reported.Active) {
+	if s.service.mayHaveLostClients() && len(list.awaitedIDs) == 0 && list.reported != nil &&
+		len(list.detected.Active) < len(list.reported.Active) {
 		return
 	}
 	speakers := &protocol.Speakers{
-		Dominant: list.detected.Dominant, Active: append([]protocol.MemberID{}, list.detected.Active...), IsIncomplete: len(list.awaitedIDs) > 0,
+		Dominant: list.detected.Dominant, Active: append([]protocol.MemberID{}, list.detected.Active...),
+		IsIncomplete: len(list.awaitedIDs) > 0,
 	}
-	speakers.AreSendersOffline = speakers.IsIncomplete && !slices.ContainsFunc(list.awaitedIDs, func(id protocol.MemberID) bool {
-		m := s.members.Get(id)
-		return m == nil || m.state.Session.Replica == nil || !m.state.Session.Replica.Media.IsUnreachable
-	})
-	if previous := list.reported; previous != nil && previous.Dominant == speakers.Dominant && previous.AreSendersOffline == speakers.AreSendersOffline &&
+	speakers.AreSendersOffline = speakers.IsIncomplete &&
+		!slices.ContainsFunc(list.awaitedIDs, func(id protocol.MemberID) bool {
+			m := s.members.Get(id)
+			return m == nil || m.state.Session.Replica == nil || !m.state.Session.Replica.Media.IsUnreachable
+		})
+	if previous := list.reported; previous != nil && previous.Dominant == speakers.Dominant &&
+		previous.AreSendersOffline == speakers.AreSendersOffline &&
 		previous.IsIncomplete == speakers.IsIncomplete && slices.Equal(previous.Active, speakers.Active) {
 		return
 	}

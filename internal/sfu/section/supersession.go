@@ -61,7 +61,8 @@ func (s *Section) mayBeSuperseded() bool {
 	return s.service.IsStoreFailing() && s.hasSupersessionSigns()
 }
 
-// hasSupersessionSigns reports whether a node and a gateway are lost, and the clients' media does not show that the call is here.
+// hasSupersessionSigns reports whether a node and a gateway are lost, and the clients' media does not show that the
+// call is here.
 func (s *Section) hasSupersessionSigns() bool {
 	service := s.service
 	if !service.Cluster.MayBePartitioned() {
@@ -80,9 +81,13 @@ func (s *Section) hasSupersessionSigns() bool {
 		}
 	}
 	// A lost standby that had taken over would have taken the senders, as this node has after its own takeover.
-	hasLostStandby := slices.ContainsFunc(s.standbys.ListLinks(), func(link *replication.Link) bool { return link.HasFailed() && link.HasPaths() })
+	hasLostStandby := slices.ContainsFunc(s.standbys.ListLinks(), func(link *replication.Link) bool {
+		return link.HasFailed() && link.HasPaths()
+	})
 	isCallHere := sendingCount > 0 && (hasLostStandby || s.takeover.PreviousOwner != "")
-	isInMajority := service.Cluster.ReachesMajority(func(peer *liveness.Peer) bool { return peer.IsUp(detector.StandbyTimeout) })
+	isInMajority := service.Cluster.ReachesMajority(func(peer *liveness.Peer) bool {
+		return peer.IsUp(detector.StandbyTimeout)
+	})
 	if departedCount > sendingCount {
 		return !isCallHere || !isInMajority
 	}
@@ -92,7 +97,8 @@ func (s *Section) hasSupersessionSigns() bool {
 // mayHaveRunningPredecessor reports whether the clients of an unclaimed room are due to look for its previous owner.
 func (s *Section) mayHaveRunningPredecessor() bool {
 	age := s.loop.Now().Sub(s.takeover.Time)
-	return s.roster.GetWriter() == nil && s.takeover.PreviousOwner != "" && age >= unclaimedDelay && age < 2*unclaimedDelay && s.service.Cluster.MayBePartitioned()
+	return s.roster.GetWriter() == nil && s.takeover.PreviousOwner != "" && age >= unclaimedDelay &&
+		age < 2*unclaimedDelay && s.service.Cluster.MayBePartitioned()
 }
 
 // redirection is one series of a member's connections that were sent away.
@@ -117,7 +123,8 @@ func (s *Section) redirectMembers() {
 }
 
 func (m *Member) isSendingMedia() bool {
-	return m.getSession() != nil && m.getSession().IsPathAlive() && m.getSession().HasInput() && m.getSession().GetUnreachableTime() == 0
+	return m.getSession() != nil && m.getSession().IsPathAlive() && m.getSession().HasInput() &&
+		m.getSession().GetUnreachableTime() == 0
 }
 
 // updateDeparture sets departureTime when the member's media stops or starts. A client that exits has closed its connection
@@ -125,7 +132,8 @@ func (m *Member) isSendingMedia() bool {
 func (m *Member) updateDeparture(wasSending bool) {
 	switch {
 	case !wasSending && !m.isSendingMedia():
-	case !m.isSendingMedia() && !m.state.HasClosedConnection && (m.section.roster.GetWriter() == nil || m.section.hasRecentPeerLoss()):
+	case !m.isSendingMedia() && !m.state.HasClosedConnection &&
+		(m.section.roster.GetWriter() == nil || m.section.hasRecentPeerLoss()):
 		m.departureTime = m.section.loop.Now()
 	default:
 		m.departureTime = 0
@@ -137,5 +145,6 @@ func (s *Section) hasRecentPeerLoss() bool {
 	isJustLost := func(peer *liveness.Peer) bool {
 		return peer.IsDown(detector.InquiryDelay) && peer.GetDelay() < detector.DepartureWindow
 	}
-	return s.loop.Now().Sub(s.standbys.GetLossTime()) < detector.DepartureWindow || slices.ContainsFunc(s.service.Monitor.ListPeers(), isJustLost)
+	return s.loop.Now().Sub(s.standbys.GetLossTime()) < detector.DepartureWindow ||
+		slices.ContainsFunc(s.service.Monitor.ListPeers(), isJustLost)
 }

@@ -19,7 +19,8 @@ const (
 	restartInterval = 15 * time.Second
 	// SettleDelay keeps the ICE restart of a protected client clear of the keyframes after a takeover.
 	SettleDelay = 500 * time.Millisecond
-	// inheritedOfferTimeout is how long a new owner awaits the answer to its predecessor's offer. A shorter one replaces more offers of slow clients.
+	// inheritedOfferTimeout is how long a new owner awaits the answer to its predecessor's offer. A shorter one replaces
+	// more offers of slow clients.
 	inheritedOfferTimeout = 3 * time.Second
 	// credentialTimeout bounds how long a silent standby delays an offer, and so the protection by the other.
 	credentialTimeout = 100 * time.Millisecond
@@ -33,7 +34,9 @@ func (s *Session) startGeneration(standbyEpochs []profile.Epoch, isNominationHel
 		previous.IsNominationHeld = false
 		state.PreviousICE = append(slices.Clip(state.PreviousICE), previous)
 	}
-	state.ICE = mediaplane.ICEGeneration{Generation: previous.Generation + 1 + state.GenerationJump, IsNominationHeld: isNominationHeld}
+	state.ICE = mediaplane.ICEGeneration{
+		Generation: previous.Generation + 1 + state.GenerationJump, IsNominationHeld: isNominationHeld,
+	}
 	state.ICE.LocalUsername, state.ICE.LocalPassword = ice.NewCredentials(s.config.Random)
 	state.StandbyEpochs = standbyEpochs
 	state.GenerationJump, s.restartTime = 0, s.config.Loop.Now()
@@ -72,7 +75,8 @@ func (s *Session) needsRestart() bool {
 	now := s.config.Loop.Now()
 	takeoverAge := now.Sub(s.config.Takeover.Time)
 	// A client ignores an inherited offer if it has had a later one from the previous owner.
-	isAnswerAwaited := s.state.ICE.RemoteUsername == "" && (s.state.GenerationJump == 0 || takeoverAge < inheritedOfferTimeout)
+	isAnswerAwaited := s.state.ICE.RemoteUsername == "" &&
+		(s.state.GenerationJump == 0 || takeoverAge < inheritedOfferTimeout)
 	if !s.isPathAlive || !s.isNominated || s.state.Replica == nil || isAnswerAwaited || s.member.GetAttach() == nil {
 		return false
 	}
@@ -82,7 +86,8 @@ func (s *Session) needsRestart() bool {
 		return false
 	}
 	return slices.ContainsFunc(standbys, func(standby Standby) bool {
-		return standby.IsLive && (!s.IsListed(standby.Epoch) || !standby.HasChecked && now.Sub(s.restartTime) >= restartInterval)
+		return standby.IsLive &&
+			(!s.IsListed(standby.Epoch) || !standby.HasChecked && now.Sub(s.restartTime) >= restartInterval)
 	})
 }
 
@@ -106,7 +111,9 @@ func (s *Session) restartICE(holdTimeout time.Duration) {
 func (s *Session) sendOffer() {
 	state := s.state
 	config := sdp.OfferConfig{
-		Transport: sdp.Transport{Username: state.ICE.LocalUsername, Password: state.ICE.LocalPassword, Fingerprint: state.LocalFingerprint},
+		Transport: sdp.Transport{
+			Username: state.ICE.LocalUsername, Password: state.ICE.LocalPassword, Fingerprint: state.LocalFingerprint,
+		},
 		SessionID: state.ID, Generation: state.ICE.Generation, Epoch: s.config.Room.Epoch,
 		VideoSlots: s.negotiator.state.Record.VideoSlots, HasBeacon: state.HasBeacon, HasFallback: state.HasFallback,
 		Nodes: []sdp.Node{{Epoch: s.config.Room.Epoch, Candidates: s.config.Candidates}},

@@ -12,7 +12,8 @@ const (
 	repeatPeriod = 3500 * time.Millisecond
 	// rejoinHoldTimeout replaces holdTimeout in a rejoin, when the old ICE generation may carry no media.
 	rejoinHoldTimeout = 500 * time.Millisecond
-	// restartTimeout is how long a client may repeat its request without sending media. It is under the 2.8 s between requests for video.
+	// restartTimeout is how long a client may repeat its request without sending media. It is under the 2.8 s between
+	// requests for video.
 	restartTimeout = 2500 * time.Millisecond
 )
 
@@ -35,7 +36,8 @@ func (n *Negotiator) HandleRejoin(request *protocol.Rejoin) Action {
 		return ActionStart
 	}
 	// Each request raises the client's watermarks, so a client that receives beacons never asks for a new session.
-	if s.isOffline && s.isPathAlive && !s.hasOnlyUplink() && now.Sub(max(s.firstRequestTime, s.unreachableTime)) >= restartTimeout {
+	if s.isOffline && s.isPathAlive && !s.hasOnlyUplink() &&
+		now.Sub(max(s.firstRequestTime, s.unreachableTime)) >= restartTimeout {
 		return ActionReplace
 	}
 	if s.state.Replica != nil {
@@ -57,8 +59,8 @@ func (n *Negotiator) HandleRejoin(request *protocol.Rejoin) Action {
 	return ActionCheckCause
 }
 
-// hasOnlyUplink reports whether the client's media arrives, while it acknowledges no packet and has answered no node's check
-// of its ICE restart. A new session could not connect either, and would end that media.
+// hasOnlyUplink reports whether the client's media arrives, while it acknowledges no packet and has answered no
+// node's check of its ICE restart. A new session could not connect either, and would end that media.
 func (s *Session) hasOnlyUplink() bool {
 	isSending := s.hasInput && !s.isOffline || s.config.Loop.Now() < s.strayAudioEndTime
 	isChecked := s.checkedGeneration == s.state.ICE.Generation || s.isCheckedByStandby()

@@ -55,7 +55,8 @@ func (s *Session) IsConnecting() bool {
 	return s.state.RemoteFingerprint != "" && s.state.Replica == nil && !s.isPathAlive && !s.isNominated
 }
 
-// IsHandshakeStalled reports whether the session's checks succeed, and its DTLS handshake, whose packets are larger, does not.
+// IsHandshakeStalled reports whether the session's checks succeed, and its DTLS handshake, whose packets are larger,
+// does not.
 func (s *Session) IsHandshakeStalled() bool {
 	return s.isNominated && s.state.Replica == nil && s.config.Loop.Now().Sub(s.startTime) >= stalledHandshakeTime
 }

@@ -57,7 +57,8 @@ func (s *Access) HasRecentlyFailed() bool {
 	return s.failureTime != 0 && s.monitor.GetRunningTime().Sub(s.failureTime) < cleanup.Interval+time.Second
 }
 
-// WasRecentlyLate reports whether a partition may just have healed, so that connections to other nodes are still retransmitting.
+// WasRecentlyLate reports whether a partition may just have healed, so that connections to other nodes are still
+// retransmitting.
 func (s *Access) WasRecentlyLate() bool {
 	return s.delayTime != 0 && s.monitor.GetRunningTime().Sub(s.delayTime) < detector.MaxBackoffPeriod+lookup.QueryTimeout
 }

@@ -43,7 +43,9 @@ func (n *testNode) Send(address string, envelope *wire.Envelope) {
 func TestNodeIsIsolatedOnlyWhileAPeerReachesTheStoreAndItDoesNot(t *testing.T) {
 	for _, isPeerServed := range []bool{false, true} {
 		loop := eventloop.New(eventloop.Time(time.Hour))
-		n := &testNode{Client: memstore.Client{Database: memstore.New(), Loop: loop}, isFailing: true, isPeerServed: isPeerServed}
+		n := &testNode{
+			Client: memstore.Client{Database: memstore.New(), Loop: loop}, isFailing: true, isPeerServed: isPeerServed,
+		}
 		n.monitor = liveness.New(loop, n, func() {})
 		n.monitor.Watch("peer", 200*time.Millisecond, 0)
 		n.access = storeaccess.New(storeaccess.Config{Monitor: n.monitor, Network: n, Config: generation.Config{
@@ -53,7 +55,8 @@ func TestNodeIsIsolatedOnlyWhileAPeerReachesTheStoreAndItDoesNot(t *testing.T) {
 		loop.RunEvery(200*time.Millisecond, n.access.CheckIsolation)
 		n.access.ReadProbeKey(func(error) {})
 		if loop.RunFor(5 * time.Second); !n.access.IsFailing() || n.access.IsIsolated() != isPeerServed {
-			t.Errorf("isPeerServed %t: actual IsFailing %t and IsIsolated %t", isPeerServed, n.access.IsFailing(), n.access.IsIsolated())
+			t.Errorf("isPeerServed %t: actual IsFailing %t and IsIsolated %t", isPeerServed, n.access.IsFailing(),
+				n.access.IsIsolated())
 		}
 		n.isFailing = false
 		if loop.RunFor(time.Second); n.access.IsFailing() || n.access.IsIsolated() {

@@ -26,7 +26,8 @@ type storePath struct {
 	config *Config
 	// failureStartTime is that of the first failure since the latest reply, or 0.
 	failureStartTime, replyTime eventloop.Time
-	// peerProofTime is when, on the monitor's running clock, a peer was first seen to reach the store since failureStartTime, or 0.
+	// peerProofTime is when, on the monitor's running clock, a peer was first seen to reach the store since
+	// failureStartTime, or 0.
 	peerProofTime eventloop.RunningTime
 	// isIsolated means that the store serves other nodes, and not this one.
 	isIsolated, isProbing bool
@@ -48,7 +49,8 @@ func (p *storePath) Execute(transaction store.Transaction, done func(store.Resul
 
 func (p *storePath) reportLoad(load *wire.Load) {
 	now := p.config.Loop.Now()
-	load.IsStoreUnreachable, load.IsStoreIsolated = p.failureStartTime != 0 && now.Sub(p.failureStartTime) > storeFailureTimeout, p.isIsolated
+	load.IsStoreUnreachable = p.failureStartTime != 0 && now.Sub(p.failureStartTime) > storeFailureTimeout
+	load.IsStoreIsolated = p.isIsolated
 	if p.replyTime != 0 {
 		load.StoreReplyAge = max(1, now.Sub(p.replyTime))
 	}
@@ -76,7 +78,8 @@ func newProbeRead() store.Transaction {
 	return store.Transaction{Then: []store.Operation{{Kind: store.Get, Key: schema.ProbeKey}}}
 }
 
-// hasReachedStore reports whether peer could own a room, and has had a reply from the store since this node's failures began.
+// hasReachedStore reports whether peer could own a room, and has had a reply from the store since this node's
+// failures began.
 func (p *storePath) hasReachedStore(peer *liveness.Peer) bool {
 	load := peer.Load
 	return peer.IsUp(detector.StandbyTimeout) && !load.IsDraining && !load.IsStoreUnreachable &&

@@ -14,7 +14,8 @@ const relayTimeout = 2 * time.Second
 
 var errRelay = fmt.Errorf("%w: the peer that relays it has no result", store.ErrUnknownOutcome)
 
-// storeRelay lets a node that alone cannot reach the store report to a generation through a peer. All joins wait for that report.
+// storeRelay lets a node that alone cannot reach the store report to a generation through a peer. All joins wait for
+// that report.
 type storeRelay struct {
 	*storePath
 	// isOpen reports whether the generation is open.
