@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
@@ -64,8 +65,10 @@ type Outbox struct {
 	postTimer, progressTimer *eventloop.Timer
 }
 
+// queuedEvent has no ID until it is posted, because a takeover can queue thousands in one callback.
 type queuedEvent struct {
 	Event
+	changeTime eventloop.WallTime
 	// queueTime is from Config.GetRunningTime, so a pause of this node uses up no retries.
 	queueTime eventloop.RunningTime
 }
@@ -100,6 +103,7 @@ func (o *Outbox) AddChanges(changes []roster.Change) {
 	if o.writer == nil {
 		return
 	}
+	o.queue = slices.Grow(o.queue, len(changes))
 	for _, change := range changes {
 		o.memberCount += change.GetMemberCountDelta()
 		switch change.Kind {
@@ -121,16 +125,21 @@ func (o *Outbox) AddChanges(changes []roster.Change) {
 }
 
 func (o *Outbox) queueEvent(kind EventKind, change *roster.Change, member *protocol.Member) {
-	// The time tells the change from one that had the same version in a history that the store has lost.
-	digest := sha256.Sum256(fmt.Appendf(nil, "%s %d %d %s", kind, change.Version, change.Time, o.config.Room))
 	if o.IsEmpty() {
 		o.postTimer.SetAfter(0)
 	}
 	o.queue = append(o.queue, queuedEvent{Event{
-		ID: hex.EncodeToString(digest[:16]), Kind: kind, Room: o.config.Room, RosterVersion: change.Version,
+		Kind: kind, Room: o.config.Room, RosterVersion: change.Version,
 		Time: change.Time.ToStandard().UTC(), Member: member, Reason: change.Reason,
 		Generation: o.config.GetGeneration(),
-	}, o.config.GetRunningTime()})
+	}, change.Time, o.config.GetRunningTime()})
+}
+
+func (e queuedEvent) buildEvent() Event {
+	// The time tells the change from one that had the same version in a history that the store has lost.
+	digest := sha256.Sum256(fmt.Appendf(nil, "%s %d %d %s", e.Kind, e.RosterVersion, e.changeTime, e.Room))
+	e.ID = hex.EncodeToString(digest[:16])
+	return e.Event
 }
 
 func (o *Outbox) getOldestAge() time.Duration {
@@ -139,7 +148,7 @@ func (o *Outbox) getOldestAge() time.Duration {
 
 func (o *Outbox) postOldest() {
 	isLastAttempt := o.getOldestAge() >= eventRetryPeriod
-	o.config.PostEvent(o.queue[0].Event, func(isRetryable bool, err error) {
+	o.config.PostEvent(o.queue[0].buildEvent(), func(isRetryable bool, err error) {
 		if o.writer != nil {
 			o.handleResult(isRetryable && !isLastAttempt, err)
 		}
