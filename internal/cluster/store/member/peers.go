@@ -175,6 +175,10 @@ func (m *Member) fetchState(ctx context.Context, address string, state *peerStat
 		return fmt.Errorf("member %s has store.advertise %q and store.endpoints %q, expected store.endpoints %q",
 			address, state.Address, state.Endpoints, m.config.Endpoints)
 	}
+	// A release that sends no Clock also admits a learner without a MemberID, on which etcd panics.
+	if state.Clock.WallTime.IsZero() {
+		return fmt.Errorf("member %s runs a release that cannot run beside this one; stop all members, and upgrade them together", address)
+	}
 	return nil
 }
 

@@ -2,6 +2,8 @@ package member
 
 import (
 	"context"
+	"crypto/tls"
+	"encoding/json"
 	"net"
 	"net/http"
 	"strings"
@@ -32,4 +34,28 @@ func TestPollResolvesAHostNameAgainAfterItReachedAnotherMember(t *testing.T) {
 	})
 	resolved.Store(expected)
 	waitUntil(t, "the state of the member that the name now resolves to", func() bool { return fetchState() == nil })
+}
+
+func TestPollRefusesAMemberOfAnIncompatibleRelease(t *testing.T) {
+	t.Parallel()
+	members := newThreeMembers(t)
+	poller, config := members[0], members[1].config
+	listener, err := tls.Listen("tcp", offsetPort(config.ListenAddress, statePortOffset), config.Identity.NewTLSConfig())
+	requireNoError(t, err)
+	server := &http.Server{ReadHeaderTimeout: stateRequestTimeout, Handler: http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(writer).Encode(map[string]any{
+			"Address": config.Address, "Endpoints": config.Endpoints, "IsLeader": true,
+			"Admission": map[string]any{"WaitID": "1", "InitialCluster": "members"},
+		})
+	})}
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(func() { _ = server.Close() })
+
+	waitUntil(t, "an error that names the upgrade procedure", func() bool {
+		state, err := poller.pollState(t.Context(), config.Address)
+		if state.Admission.WaitID != "" {
+			t.Fatalf("pollState returned %+v, expected no admission without a MemberID", state.Admission)
+		}
+		return err != nil && strings.Contains(err.Error(), "upgrade them together")
+	})
 }
