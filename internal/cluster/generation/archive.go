@@ -7,6 +7,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/cluster/storeclock"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
@@ -107,14 +108,20 @@ func (a *Archive) replaceCopy(copied *roster.Copy) {
 }
 
 // RemoveExpired removes the copies of the rooms for which isHeld has been false for roster.Retention. That of an ended room
-// stays while source has exposure records for it: a node with such a record may report the room with its former members.
-func (a *Archive) RemoveExpired(source store.Store, isHeld func(room string) bool) {
+// stays while it has a revocation at clockTime, or source has exposure records for it. A former holder that was
+// unreachable at the end may report the room with its former members, including a removed one.
+func (a *Archive) RemoveExpired(source store.Store, clockTime storeclock.Time, isHeld func(room string) bool) {
 	var exposedRooms []string
 	for room, archived := range a.copies {
 		switch {
 		case isHeld(room):
 			archived.usageTime = a.loop.Now()
 		case a.loop.Now().Sub(archived.usageTime) <= roster.Retention:
+		case archived.Header.MemberCount == 0 && archived.Header.HasActiveRemovals(clockTime):
+			if archived.Header.UnreportedVersion == 0 {
+				// Every change has expired, and a revocation lasts for weeks.
+				archived.Log = nil
+			}
 		case archived.Header.MemberCount == 0 && len(archived.Header.Exposure.Records) > 0:
 			exposedRooms = append(exposedRooms, room)
 		default:

@@ -66,7 +66,9 @@ func Restore(loop *eventloop.Loop, target ReportTarget, source *Copy, done func(
 			done(err)
 		case header.IsLostFrom(stored) || isOwnState:
 			runUnlessBeingRestored(loop, target, stored, done, func() { replaceRoom(loop, target, stored, &copied, done) })
-		case stored.MemberCount > 0 && stored.Revision < target.StartRevision && !header.IsOtherRoom(stored):
+		// The copy of an earlier meeting's end is no evidence of the stored members.
+		case header.MemberCount > 0 && stored.MemberCount > 0 &&
+			stored.Revision < target.StartRevision && !header.IsOtherRoom(stored):
 			markReported(target, stored, done)
 		default:
 			done(nil)

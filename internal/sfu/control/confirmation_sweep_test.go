@@ -112,7 +112,8 @@ func TestNoRequestIsConfirmedWhileALostHolderServesTheMember(t *testing.T) {
 			for _, interval := range []time.Duration{5 * time.Second, 40 * time.Second, time.Second} {
 				code := runOperation(c, test.operation, hidden[0])
 				c.Loop.RunFor(interval)
-				if node := hidden[0].GetMediaNode(); (code == "" || code == protocol.ErrorNotFound) && slices.Contains(lost, node) && hidden[1].GetMediaNode() == node {
+				isUnconfirmed := code == protocol.ErrorUnavailable || code == controltest.CodePending
+				if node := hidden[0].GetMediaNode(); !isUnconfirmed && slices.Contains(lost, node) && hidden[1].GetMediaNode() == node {
 					t.Fatalf("the code is %q, although %s serves the member", code, node.Address)
 				}
 			}

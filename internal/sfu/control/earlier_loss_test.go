@@ -302,8 +302,11 @@ func TestRemovalIsPendingAtASuccessorThatSeesNoLostMajority(t *testing.T) {
 	clients := startMixedRoom(c, 0)
 	moveToGateway(c, clients, c.Gateways[1])
 	moveToGateway(c, clients[:1], c.Gateways[0])
-	owner, _, _ := cutOffStandbyWithMajority(c)
+	owner, dropped, _ := cutOffStandbyWithMajority(c)
 	restartNodeAfter(c, owner, 0)
+	if _, isOwner := dropped.FindRoom(room); !isOwner {
+		t.Fatalf("%s has not taken the room over, so the removal has nothing to await", dropped.Address)
+	}
 	if clients[0].IsConfirmed() {
 		t.Fatal("the client is confirmed at the cut-off gateway")
 	}

@@ -22,7 +22,7 @@ func (n *Node) openStore() {
 	}})
 	n.archive = generation.NewArchive(n.loop, n.logger)
 	n.loop.RunEvery(archiveSweepInterval, func() {
-		n.archive.RemoveExpired(n.store, n.isRoomHeld)
+		n.archive.RemoveExpired(n.store, n.clock.GetLowerBound(), n.isRoomHeld)
 	})
 }
 

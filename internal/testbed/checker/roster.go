@@ -81,12 +81,15 @@ func (c *rosterCheck) checkHistories() *rosterLog {
 }
 
 // isStoreDownAtEnd reports whether a majority of the store members has a fault that was never undone.
-// A later fault of a member replaces an earlier one.
+// A later fault of a member replaces an earlier one. Packet loss and a rate limit leave a member up.
 func isStoreDownAtEnd(run *Run) bool {
 	downMembers := map[string]bool{}
 	for _, fault := range run.Faults {
 		action := scenario.Action(fault.Action)
 		affectsOnlyClients := action == scenario.ActionIsolateClients || action == scenario.ActionIsolateClientsOutbound
+		if action == scenario.ActionPacketLoss || action == scenario.ActionRateLimit {
+			continue
+		}
 		for _, name := range fault.StoreMembers {
 			if fault.RecoverAt < run.Plan.Duration || affectsOnlyClients {
 				delete(downMembers, name)

@@ -163,6 +163,12 @@ func TestRoster(t *testing.T) {
 			r.addStoreFault(scenario.ActionPause, scenario.TargetRandomStore, scenario.Forever, "a", "b")
 			r.addStoreFault(scenario.ActionKill, scenario.TargetAllStores, 20*second, "a", "b", "c")
 		}, "deadline exceeded"},
+		"failed final read with packet loss": {func(r *Run) {
+			r.addStoreFault(scenario.ActionPacketLoss, scenario.TargetAllStores, scenario.Forever, "a", "b", "c")
+		}, "deadline exceeded"},
+		"failed final read with a rate limit": {func(r *Run) {
+			r.addStoreFault(scenario.ActionRateLimit, scenario.TargetAllStores, scenario.Forever, "a", "b", "c")
+		}, "deadline exceeded"},
 		"failed final read with a fault that affects only clients": {func(r *Run) {
 			r.addStoreFault(scenario.ActionIsolateClients, scenario.TargetAllStores, scenario.Forever, "a", "b", "c")
 		}, "deadline exceeded"},

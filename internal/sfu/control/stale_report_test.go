@@ -1,0 +1,112 @@
+package control_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/store/memstore"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
+	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
+)
+
+// endRoomBesidePausedOwner runs operations on the first of three members, at the successor of a paused owner.
+func endRoomBesidePausedOwner(t *testing.T, operations ...string) (c *cluster, member *client, owner *process) {
+	t.Helper()
+	c = controltest.New(t, controltest.Options{NodeCount: 4})
+	member = c.StartRoom(room, 3)[0]
+	owner, _ = c.GetRoles(room)
+	owner.SetPaused(true)
+	c.Loop.RunFor(5 * time.Second)
+	for _, operation := range operations {
+		checkOperationCode(t, c, operation, member, "")
+	}
+	c.Loop.RunFor(time.Minute)
+	return c, member, owner
+}
+
+// resetAllConnections discards the messages that wait for node.
+func resetAllConnections(c *cluster, node *process) {
+	for _, peer := range slices.Concat(c.Nodes, c.Gateways) {
+		if peer != node {
+			node.ResetConnection(peer)
+		}
+	}
+}
+
+// checkRoomStaysEnded replaces the store by image, and lets every node report.
+func checkRoomStaysEnded(t *testing.T, c *cluster, image *memstore.Database, member *client) {
+	t.Helper()
+	previousID := c.ReadGeneration().ID
+	loseStore(c, image)
+	for _, node := range c.Nodes {
+		node.SetPaused(false)
+	}
+	c.WaitUntil(5*time.Second, "the next generation is open", func() bool {
+		record := c.ReadGeneration()
+		return record.Replaces(previousID) && !record.IsWaiting
+	})
+	if members := c.ReadRoster(room).Members; len(members) > 0 {
+		t.Fatalf("the ended room has %d members, expected 0", len(members))
+	}
+	checkResumeIsNotConfirmed(t, c, c.Gateways[0], member)
+}
+
+func TestRemovalPrevailsOverAnOwnerThatWasPausedBeyondTheRetention(t *testing.T) {
+	for _, wakesBeforeLoss := range []bool{false, true} {
+		t.Run(fmt.Sprint("wakesBeforeLoss ", wakesBeforeLoss), func(t *testing.T) {
+			t.Parallel()
+			c, member, owner := endRoomBesidePausedOwner(t, "remove", "end")
+			c.Loop.RunFor(roster.Retention + 2*time.Minute)
+			resetAllConnections(c, owner)
+			if wakesBeforeLoss {
+				owner.SetPaused(false)
+				c.Loop.RunFor(time.Minute)
+			}
+			checkRoomStaysEnded(t, c, memstore.New(), member)
+		})
+	}
+}
+
+func TestEndPrevailsOverAnOwnerThatWasPausedBeyondTheRetention(t *testing.T) {
+	expectedfailure.Mark(t, "the final holders of a room without a revocation discard their copies after 10 minutes")
+	c, member, owner := endRoomBesidePausedOwner(t, "end")
+	c.Loop.RunFor(roster.Retention + 2*time.Minute)
+	resetAllConnections(c, owner)
+	checkRoomStaysEnded(t, c, memstore.New(), member)
+}
+
+func TestRemovalPrevailsOverAnOwnerThatWasPausedDuringARollingRestart(t *testing.T) {
+	expectedfailure.Mark(t, "a draining node hands no ended room over, so only the paused owner's earlier copy is reported")
+	c, member, owner := endRoomBesidePausedOwner(t, "remove", "end")
+	for _, node := range c.Nodes {
+		if node != owner {
+			stopNodes(c, node)
+			node.Restart()
+			c.Loop.RunFor(5 * time.Second)
+		}
+	}
+	resetAllConnections(c, owner)
+	checkRoomStaysEnded(t, c, memstore.New(), member)
+}
+
+func TestCopyOfAnEarlierMeetingKeepsNoMemberOfARolledBackStore(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	checkOperationCode(t, c, "end", c.StartRoom(room, 2)[0], "")
+	c.Loop.RunFor(5 * time.Second)
+	for _, node := range c.Nodes {
+		drainNode(c, node)
+	}
+	laterHolders := []*process{c.AddNode(), c.AddNode()}
+	c.Loop.RunFor(5 * time.Second)
+	member := c.StartRoom(room, 2)[0]
+	image := c.Database.Clone()
+	checkOperationCode(t, c, "remove", member, "")
+	checkOperationCode(t, c, "end", member, "")
+	for _, node := range laterHolders {
+		node.Restart()
+	}
+	checkRoomStaysEnded(t, c, image, member)
+}
