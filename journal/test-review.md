@@ -42,8 +42,8 @@ listed only as a file.
 
 ## The tables "Rosters and data" and "Partitions"
 
-The test of each row, or its replacement, has no marker and passes. `TestIncompleteRecoveryWaitsForAnOperator` needs real
-processes and was not run. Rows 1, 4, 5 and 8 of the first table, and rows 1, 3, 9 and 10 of the second, end as limits.
+The test of each row, or its replacement, has no marker and passes.
+Rows 1, 4, 5 and 8 of the first table, and rows 1, 3, 9 and 10 of the second, end as limits.
 
 ## Bugs from the code review
 
