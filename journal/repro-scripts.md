@@ -1,0 +1,48 @@
+# The reproduction scripts on the rebuilt control plane
+
+The 67 scripts of `shared/repro/{connectors,review,roster,operator}` ran against d2a2e198, with `shared/repro/run`.
+Each had 2 cores, except `roster/60`, which needs 4. Other scripts, builds and a browser benchmark often used the same cores.
+
+| Directory | Scripts | Pass at the first run | Pass with more free CPU | Pass once adapted |
+|---|---|---|---|---|
+| `connectors` | 6 | 5 | 1 | 0 |
+| `review` | 8 | 7 | 1 | 0 |
+| `roster` | 43 | 36 | 4 | 3 |
+| `operator` | 10 | 8 | 0 | 2 |
+
+Not run: `clients`, `field`, `media`, `load`, `roster/random-faults`, `roster/load-faults`, the unnumbered scenarios of `operator/lib`, and every `CONTROL=1` variant.
+
+## One product bug
+
+`operator/03` upgrades one store member beside members of d7828ec, which the documents now forbid. The old leader's admission has no member ID,
+and etcd panicked with `cannot use none as id`. Since 59fc2859 the member waits, and its reason says to upgrade all members together
+(`TestPollRefusesAMemberOfAnIncompatibleRelease`; also seen with the real d7828ec).
+
+## Scripts that assert a behaviour which the design changes
+
+In a copy of the directory, every harness mints `iat`. The protocol client of `roster/lib` sends `applied`, and ignores the token of a provisional `joined`.
+`sendFirstMessage` reads past a provisional `joined`, for up to 15 s.
+
+| Script | As it stands | Adaptation | Result |
+|---|---|---|---|
+| `roster/02` | `POST remove` answers 202, since the removed client sends no `applied` | Only the client. It still requires 200, and fails if the removed member gets a confirmed `joined`. | Passes |
+| `roster/08`, `operator/01` | An undated token gets `token-expired` after the restore | Only `iat` | Both pass |
+| `roster/33` | The roster survives, but the newcomer's join ends with a fatal error. Her token is undated; the script does not print the code. | `iat`, and `store.expects_data` on the restarted gateways and node. It waits only for the stores to be ready. | Passes, with the same assertion |
+| `operator/03` | It mixes releases, so the first restarted process is not ready. Stopped there. | All processes but one node are upgraded together. That node then starts as d7828ec. It must hold no room, a gateway must log its mesh version, and every join and leave must succeed. | Passes |
+
+The adapted `roster/{02,05,06,08,13,33,61}` also pass at 59fc2859, after further package moves.
+
+## Scripts that lacked CPU
+
+The scripts were not changed. Every run is listed.
+
+| Script | On contended cores | With more free CPU |
+|---|---|---|
+| `review/02` | 445 takeovers before the trigger, 178 after it | None on 4 cores, and none on 2 free ones. 59a92dc7 has none on 2 free cores either. |
+| `connectors/05` | 19,234 of 28,800 deliveries had not arrived after 40 s | All arrive in 31 s on 2 cores, which are saturated. 59a92dc7 takes 29 s. |
+| `roster/41`, `roster/49` | "The load generator fell behind" | Both pass on 4 cores |
+| `roster/43` | The same, by up to 4 s, with 428 rejoins, some of which never ended | Passes on 4 cores, with 21 rejoins |
+| `roster/47` | 156 refusals on 2 cores, and 33 on 3, with the emulated links up to 770 ms late | No refusal on 5 cores |
+
+59a92dc7 was not run on contended cores, so it is unknown whether it degrades less there. `review/02` now also loads the store:
+its three members used about 0.8 of the cluster's 1.7 cores.
