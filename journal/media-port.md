@@ -40,6 +40,7 @@ Three parts differ from commit a0b6490, because they broke main's tests:
 |---|---|
 | The rewind check exempted screens and `keyframe_requesters`. | The exemption is gone. 3 of 1,000 extended schedules then showed a screen going back by 0.6 to 4.5 s. |
 | Two of them: a sender's outage looked like an idle screen, so the node replayed its cache. | Fixed: no rewinding replay during an outage, or for 3.5 s after it. |
+| Later searches found three more in 4,000 schedules: a frame that was slow on its uplink also looked like an idle screen, and a report that had waited out an outage moved the capture times. | Fixed: no rewinding replay while packets arrive, and pictures of one stream are compared by their timestamps. |
 | The third: a picture loss report crossed the repair of a new owner's keyframe. | Fixed: that replay needs a keyframe that was delivered in full. |
 | A client that asks for a keyframe just after a takeover, although it has a picture, still gets the replay. | Open. The node cannot tell it from a browser that has discarded the keyframe. Commit a0b6490 sent a request instead, which needs the browsers' fallback stream to cover the wait. |
 | Four tests ran only without the fallback stream. | Each has a variant with it. With large packets blocked, the picture continues at 90p and needs no rejoin. Three variants are open bugs: a needless move, 3.1 layer switches a minute against 3, and 53 keyframes a minute against 48. |

@@ -18,13 +18,15 @@ func (t *track) isIdleScreen(now eventloop.Time) bool {
 	return t.isScreen() && now.Sub(t.frameTime) > resumeWait
 }
 
-// hasRecentOutage reports whether the sender's link explains a lack of frames. A keyframe may then still follow.
-func (t *track) hasRecentOutage(now eventloop.Time) bool {
+// isUplinkDelayed reports whether an outage or a frame that is still arriving explains a lack of frames.
+// A keyframe may then follow.
+func (t *track) isUplinkDelayed(now eventloop.Time) bool {
 	if t.sender == nil {
 		return false
 	}
 	presence := &t.sender.participant.presence
-	return presence.isUnreachable || now.Sub(presence.returnTime) < unansweredScreenWait
+	return presence.isUnreachable || now.Sub(presence.returnTime) < unansweredScreenWait ||
+		now.Sub(t.packetTime) < resumeWait
 }
 
 // needsNewChain reports whether a screen should send a keyframe while it is active, before the cache must drop its chain.

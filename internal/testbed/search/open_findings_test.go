@@ -39,10 +39,6 @@ func TestOpenFindingsRepeatNoMessage(t *testing.T) {
 	}
 }
 
-func TestOpenFindingsRewindNoTile(t *testing.T) {
-	checkOpenFindings(t, "testdata/open-rewind")
-}
-
 func TestOpenFindingsConverge(t *testing.T) {
 	checkOpenFindings(t, "testdata/open-convergence")
 }
