@@ -32,7 +32,7 @@ Three parts differ from commit a0b6490, because they broke main's tests:
 
 - Its detector took a rise of the random loss to 15% for a policer. That much loss is now plausible, unless the link has just shown a policer.
 - Short trains slowed the start on a link with 8% loss, so only a receiver with the fallback stream gets them.
-- Its shorter backoff restarted a Go camera's layers behind a policer, so uplinks keep main's. They also have no cut trials, and 45% loss in both directions still stalls 47% of the time (was 60%).
+- Its shorter backoff restarted a Go camera's layers behind a policer, so uplinks keep main's. They also have no cut trials, and 45% loss in both directions still stalls 47 to 60% of the time, as before.
 
 ## What the review of the patch found
 
@@ -44,3 +44,20 @@ Three parts differ from commit a0b6490, because they broke main's tests:
 | The third: a picture loss report crossed the repair of a new owner's keyframe. | Fixed: that replay needs a keyframe that was delivered in full. |
 | A client that asks for a keyframe just after a takeover, although it has a picture, still gets the replay. | Open. The node cannot tell it from a browser that has discarded the keyframe. Commit a0b6490 sent a request instead, which needs the browsers' fallback stream to cover the wait. |
 | Four tests ran only without the fallback stream. | Each has a variant with it. With large packets blocked, the picture continues at 90p and needs no rejoin. Three variants are open bugs: a needless move, 3.1 layer switches a minute against 3, and 53 keyframes a minute against 48. |
+
+## On real processes
+
+`load scenarios/peak.yaml --duration 240s --seed 7301`, three alternating runs on an idle 32-core machine. The seed tuned nothing. Commit 3b74dd12 also has the new control plane.
+
+| | 59a92dc7 | 3b74dd12 |
+|---|---|---|
+| Stall, worst 1% | 7.30, 7.38, 7.59% | 1.77, 1.73, 1.81% |
+| Audio loss, worst 1% | 1.52, 1.54, 1.57% | 1.29, 1.30, 1.25% |
+| Quality on weak links, mean / p5 | 63 / 50% | 55 / 33 to 36% |
+| Gap p99, audio | 492, 430, 355 ms | 345, 404, 412 ms |
+| Gap p99, video | 1,043, 953, 1,008 ms | 708, 722, 738 ms |
+| Rejoins | 5, 3, 3 | 0, 0, 0 |
+| Participants a core | 329, 335, 330 | 286, 289, 280 |
+| Violations | 0, 0, 1 (promise 3, by 11 ms) | None |
+
+The price is 8 points of quality on weak links and 14% of a core's participants. We have not separated the fallback stream's share of that cost from the control plane's.

@@ -1,0 +1,136 @@
+# Journal
+
+Each entry has one design decision: the problem, the options with their figures, and the choice. [bugs/](bugs) has one entry for each bug.
+An entry describes its own time, and [docs/](../docs) the present. An asterisk marks one whose code is wholly or partly only in commit a0b6490.
+
+## Control plane
+
+- [Exposure records replace rival records](exposure-records.md)
+- [Resumes commit](resumes-commit.md)
+- [The store orders data messages](data-log.md)
+- [Generations and retirement](generations.md)
+- [The store clock](store-clock.md)
+- [An upgrade that does not mix releases](upgrade-without-mixing.md)
+- [The slowest joins, mutes and callbacks](control-latency.md)
+- [Splitting `control`: rooms, sections, sessions and replication](room-session-replication-split.md)
+- [Packages scheduler and detector, and three clock types](scheduler-detector-and-clock-types.md)
+- [Roster writes and placement](roster-and-placement.md)
+- [Control traffic that does not grow with the cluster](control-traffic.md)
+- [The CPU cost of a join](join-cost.md) \*
+- [The control plane's limit](join-throughput.md) \*
+- [Members before newcomers](admission-limits.md) \*
+- [No arithmetic across hosts' clocks](clocks.md) \*
+- [When the server API confirms a mute, removal or end](confirmation-evidence.md)
+- [When a data message is acknowledged](data-durability.md) \*
+- [Webhooks from the roster log](webhook-delivery.md) \*
+- [Mutes after a restore from a backup](mutes-after-restore.md)
+- [A drain discarded copies of ended rooms](drain-discards-ended-rooms.md)
+- [Sans-IO cores on one kind of event loop](sans-io-cores.md)
+
+## Store
+
+- [Shortening the store's pauses](store-failover.md)
+- [A store member never resumes its Raft identity](store-recovery.md)
+- [Recovering the store by lineage](store-lineage.md) \*
+
+## Failover
+
+- [Deciding that an owner has failed](takeover-detection.md)
+- [Two standbys for each room](second-standby.md)
+- [The client's watchdog](watchdog.md) \*
+- [Rejoin by watermark](watermarks.md) \*
+- [The strict reading of promise 3](strict-failover-deadline.md)
+- [Smaller margins do not end the needless ICE restarts](rejoin-margins.md)
+- [The tail of the failover gap](failover-gaps.md) \*
+- [A failure detector that load fools less](failure-detector.md) \*
+- [Nodes that run but serve badly](gray-failures.md) \*
+- [Why a busy node looked hung](cascades.md) \*
+- [A room stays whole when a zone is cut off](zone-partitions.md) \*
+- [The rare misses of promise 3](rare-misses.md) \*
+- [From the join to the first audio](session-setup.md) \*
+- [Media paths: ICE roles, TCP and TLS](media-paths.md)
+
+## Media
+
+- [Porting the fallback stream to main](media-port.md)
+- [The fallback layer in the node and the Go SDK](fallback-layer.md)
+- [Parity across the fallback streams](fallback-parity.md)
+- [Sending by deadline, from a model of the link's queue](deadline-sending.md)
+- [A stall budget for large grids](stall-budget.md)
+- [The worst 1%: what a collapse of the downlink costs](collapse-tail.md)
+- [Picture changes, the speaker's picture, underruns and audio loss](picture-changes.md)
+- [Smoothness on links other than the peak's](other-links.md) \*
+- [The downlink estimator](estimator.md)
+- [Delay spikes, fades and collapsing uplinks](delay-spikes.md) \*
+- [Allocation, and why weak links still stall](allocation.md)
+- [Keyframes: surviving the wait for a lower layer](keyframes.md)
+- [FEC on the downlink](downlink-fec.md)
+- [Steering the uplink](uplink-steering.md)
+- [VP9 SVC and H.264 in the one frame model](scalable-video.md)
+- [The roofline for stall: an oracle one round trip late](oracle-roofline.md)
+- [One clock for a Go recorder](capture-times.md)
+- [One member's picture in another's tile](slot-changes.md) \*
+- [A joiner's first picture](first-picture.md) \*
+
+## Browsers
+
+- [The fallback stream in browsers](browser-fallback.md)
+- [The JavaScript SDK on fixed slots](browser-sdk.md)
+- [What browsers display: the fallback layer, lip sync and the first picture](browser-display.md) \*
+- [Measuring smoothness in real browsers](browser-smoothness.md)
+- [Shortcuts, devices and returning to a call](meeting-page.md) \*
+- [Where the status page gets its figures](status-page.md) \*
+
+## Cost and scale
+
+- [CPU cost of forwarding](media-cost.md) \*
+- [A worker that is out of CPU](overload.md)
+- [Assigning sessions to workers](room-partitions.md)
+- [Letting a room span nodes](room-sections.md) \*
+- [Promise 3 in rooms that span nodes](room-sections-failover.md) \*
+- [Reviewing rooms that span nodes](room-sections-review.md) \*
+- [The peak on 400 nodes](scale.md) \*
+- [Comparing cost with LiveKit](livekit-comparison.md)
+- [What the correctness fixes cost](cost-of-the-fixes.md)
+
+## Features
+
+- [Host commands, removals, and updates without the store](host-rights.md) \*
+- [A quality record for each call](quality-records.md) \*
+
+## Testbed
+
+- [A parallel, repeatable simulator](simulator.md) \*
+- [One simulator, with a CPU](cpu-model.md)
+- [Distance, CPU and gray failures in the testbed](scenario-keys.md)
+- [How the checker records and judges](checker.md) \*
+- [Measuring a tile that has two streams](guard-metrics.md)
+- [Searching fault schedules](fault-search.md) \*
+- [The control plane's invariants in the fault search](invariants-in-the-search.md)
+- [The load generator](load-generator.md)
+- [Partitions between local processes, without root](local-partitions.md)
+- [A synthetic client that is no kinder than Chromium](synthetic-sender.md)
+
+## Reviews and results
+
+- [Baseline](baseline.md)
+- [The bugs that the journal of commit a0b6490 records](bugs-of-the-refused-work.md)
+- [Checks that the change to watermarks had weakened](checks-after-watermarks.md)
+- [Tests that were eased after they failed](eased-tests.md) \*
+- [Independent check on separate machines](independent-check.md) \*
+- [Leads about commit 7f5a4ee](leads.md)
+- [Reports about media that led to no change](media-leads.md)
+- [Verdicts on the failover faults recorded at 7f5a4ee](recorded-failover-faults.md)
+- [Tests replaced with the upgrade and the store clock](replaced-tests-answers.md)
+- [Browser tests that changed with the fallback stream](replaced-tests-browser.md)
+- [Tests replaced when the store began to order data messages](replaced-tests-datalog.md)
+- [Tests replaced with exposure records](replaced-tests-enforcement.md)
+- [Tests replaced by generations and retirement](replaced-tests-generation.md)
+- [Tests replaced when resumes began to commit](replaced-tests-resume.md)
+- [Replaced tests: the testbed](replaced-tests-testbed.md)
+- [The reproduction scripts on the rebuilt control plane](repro-scripts.md)
+- [Results up to commit 7f5a4ee](results-7f5a4ee.md) \*
+- [Review as a new user](review.md)
+- [The extended search's findings on promise 1](roster-findings-of-the-extended-search.md)
+- [Audit of the tests since 7f5a4ee](test-audit.md)
+- [Review of the tests that changed since 59a92dc7](test-review.md)
