@@ -40,6 +40,12 @@ One race remains in principle: Firefox's hidden element can advance between its 
 The goals of 0.3 / 0.2 / 0.7% are missed, at 0.41 / 0.29 / 0.90%. The stream costs a good receiver of a weak sender 105 ms of delay.
 Lip sync is within 100 ms for 93 / 88 / 82% of the speech, against 93 / 97 / 91% without.
 
+## The parity test
+
+a0b6490's check, no gap of 1 s while every 16th base frame is delayed, also passes without parity here: the node sends a keyframe after about 600 ms.
+`fallback.test.js` therefore also waits for a shown picture of the backup decoder. It fails without `acceptsParity`, and without `acceptsFallback`.
+On overloaded cores, gaps of up to 1.3 s remained with parity. In one trace they lay at delayed frames that were not restored. The benchmark has not measured parity by itself.
+
 ## Open
 
 - Four runs with `--firefox` lacked CPU and are invalid. None had a rewind or a wrong frame.

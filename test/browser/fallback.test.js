@@ -14,6 +14,27 @@ const COLLAPSED_KBPS = 170;
 /** The label of every 16th base frame of a fallback stream, which is one frame in about 2.1 s. */
 const DELAYED_LABEL = { modulus: 128, remainder: (5 << 3) | (1 << 1) };
 
+/** Runs in the page: counts the shown pictures of the SDK's own decoder, which supplies them only after a restored frame. */
+function countRestoredPictures() {
+  const counter = { shownCount: 0 };
+  const decodedPictures = new WeakSet();
+  window.VideoDecoder = class extends VideoDecoder {
+    /** @param {VideoDecoderInit} init */
+    constructor({ output, error }) {
+      super({ output: (picture) => (decodedPictures.add(picture), output(picture)), error });
+    }
+  };
+  // Chromium shows a picture through a new VideoFrame, and Firefox through a canvas.
+  const countPicture = (/** @type {object} */ picture) => (counter.shownCount += Number(decodedPictures.has(picture)));
+  window.VideoFrame = new Proxy(VideoFrame, {
+    construct: (target, values) => (countPicture(values[0]), Reflect.construct(target, values)),
+  });
+  CanvasRenderingContext2D.prototype.drawImage = new Proxy(CanvasRenderingContext2D.prototype.drawImage, {
+    apply: (target, context, values) => (countPicture(values[0]), Reflect.apply(target, context, values)),
+  });
+  return counter;
+}
+
 /** @param {Participant} receiver */
 async function getFrames(receiver) {
   return (await receiver.getRecord()).framesBySender['good-0'] ?? [];
@@ -48,13 +69,16 @@ test('the picture goes on through a collapse of the downlink in Chromium and Fir
   await Promise.all(
     receivers.map(async (receiver) => {
       await receiver.link.setConditions(LOSSY_LINK);
+      const counter = await receiver.page.evaluateHandle(countRestoredPictures);
       await receiver.joinCall();
       await waitForMotion(receiver, 180, 1000);
       await receiver.link.setConditions({ ...LOSSY_LINK, down: [[0, COLLAPSED_KBPS]] });
       await waitForMotion(receiver, 90, 1000);
-      // Without parity, each such frame stops the picture until it arrives.
       await receiver.link.delayFrames({ ...DELAYED_LABEL, delayMs: 1600 });
       await waitForMotion(receiver, 90, 5000);
+      await waitUntil(`${receiver.identity} shows a picture that parity has restored`, () =>
+        counter.evaluate(({ shownCount }) => shownCount > 0),
+      );
 
       const frames = await getFrames(receiver);
       for (const rewindTime of classifyFrames(frames).rewindTimes) {
