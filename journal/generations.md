@@ -20,7 +20,7 @@ Revocations needed three copies in memory for 30 days, with scans, handovers and
 installation creates no room in its first 30 s. Without that, a host that restarts with the store would answer `roster-lost` before the survivors reconnect.
 A node that alone cannot reach the store reports through a peer. The first version waited for the repair, so one firewall rule blocked every join.
 
-**Cost.** One lost node that is not retired blocks all joins after a loss. An ended room's log does not follow a drain.
+**Cost.** One lost node that is not retired blocks all joins after a loss.
 
 **Search.** With a third of the faults made wipes or rollbacks of every disk, 1,200 extended schedules (seeds from 890001) all pass. The release fails 13 of
 them, but its checker excused no destroyed room. 1,200 with requests (from 880001) had two late rejoins, which waited for a node that was cut off,
@@ -28,3 +28,22 @@ and one message that was delivered twice, after its log was lost with the store 
 
 **Found on the way.** `TestFailureInDistantZonesMovesEachRoomOnceAndInTime` failed on 5 of 8 cluster seeds before this work, and passed on its own.
 A standby asked two of three gateways at random, and could miss the one in its zone. It now asks up to four: 0 of 8.
+
+## Outdated reports of ended rooms
+
+**Problem.** A paused owner returned after a wipe and reported its roster. The room's final holders had restarted in turn, or had expired their copies,
+so the ended room returned with a removed member (`stale_report_test.go`).
+
+**Choice.** The final state outlasts every earlier copy.
+
+- The header lists `DroppedHolders`. Exposure records cannot serve, since they end when the clients acknowledge. The list delays no answer, release or deletion.
+- An ended room's copy stays while the list is not empty. After the retention, its node dismisses the listed grants itself; an acknowledgement restarts the retention, and a retirement does not.
+- A drain sends every ended room to a peer, as a released `Replication`. Rooms with an empty list go too, because a dismissed node keeps its copy for 10 minutes.
+  The drain awaits no reply, and is extended only while more than one batch of rooms with a list is unsent.
+- A report omits rosters that have expired since the last sweep. A margin of one sweep on the final copy was tried first, and failed `TestUnreportedRoomEnds`.
+
+Rejected without a trial: to ignore the report of a node that was silent, which loses a live room whose only surviving copy it has; and to keep the room owned,
+which costs a replication each second for every room of a crashed node.
+
+**Limits.** The final state is still lost if its nodes all crash or stop together, or drain with no reachable peer; that is the documented loss of every copy.
+A standby that fails just before the release, and so is never dropped, is not listed. A peer that has a later meeting of the name ignores the earlier one's handover.

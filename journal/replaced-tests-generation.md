@@ -11,7 +11,7 @@ Behaviours changed on purpose: (1) no timeout ends the wait after a loss, and al
 | `TestMembersLearnThatNoCopyIsLeft`, `TestScanAdoptsAStaleCopyWhoseLastHoldersHaveExited`, `TestLeaveWithoutStandbysIsCopiedWhenPeersReturn`, `TestRoomThatIsEmptyAtItsTakeoverGetsStandbys`, `TestRemovalHoldsAgainstEveryEarlierToken`, `TestCancellationInAnEmptyRoomSurvivesLossOfItsOwnerAndTheStore`, `TestBackupNamesTheNodesThatItAwaits` | 1 | The same, with the dead nodes retired. The first two have shorter deadlines. |
 | `TestAwaitedRoomOutlastsDeletionInItsBucket`, `TestAwaitedRoomOutlastsDeletionOfEarlierMeeting` | 1: nothing is deleted during the wait | `TestOnlyRetirementEndsTheWaitForSilentNodes` (12 minutes), `TestLostRoomDoesNotCountAsDeletedAfterADeletionInItsBucket` |
 | The tests of `scan_restart_test.go`, `TestRevocationSurvivesADrainThatReachesNoPeer` | 2 | The same faults. Each revoked token is tried and must be refused, where keys were counted. `…WhileTheScanningNodeRuns` is unmarked. |
-| `TestRemovalInLongEndedRoom…` after a rolling restart, `TestRemovalSurvivesLossOfStoreAfterAllNodesRestartTogether`, both `TestRemovalThatWasLoadedFromTheStore…` | 2 | The same; the refusal is `token-expired` with its cause |
+| `TestRemovalSurvivesLossOfStoreAfterAllNodesRestartTogether`, both `TestRemovalThatWasLoadedFromTheStore…` | 2 | The same; the refusal is `token-expired` with its cause |
 | `TestLogOfEndedRoomOutlivesRollingRestart`, `…SuccessiveCrashes`, `TestDrainWaitsUntilThePeerHasItsEndedRooms`, `TestHoldersThatDrainTogetherWaitForAPausedPeer`, `TestDrainedHoldersTransfer…`, `TestEndedRoomSurvivesADrainThatReachesItsTimeout`, `TestCopyThatAResetHasDiscardedIsSentAgain`, `TestStandbyPassesAnEndedRoomToTheOneThatMissedItsEnd` | 3: every copy is destroyed before the loss | None. `TestStandbyRestoresLogOfEndedRoom` now waits the whole 10 minutes. |
 | `TestStandbyThatMissedTheEndOfARoomGetsItsCopy` | 3 | `TestEndOfARoomPrevailsOverTheStandbysThatMissedIt`: the same outages, and the owner survives. New: `TestEndPrevailsOverAStandbyThatWasCutOffLongBeforeTheLoss`. |
 | `TestWaitingWebhooksSurviveADrainThatReachesNoPeer` | 3 | `TestWaitingWebhooksSurviveLossOfStore`: the drain reaches a standby |

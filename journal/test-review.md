@@ -15,7 +15,7 @@ listed only as a file.
 | `isStoreDownAtEnd` | Packet loss or a rate limit of store members excused a failed final read. | Neither does. |
 | `TestNoRequestIsConfirmedWhileALostHolderServesTheMember` (unlisted) | It accepted every code but 200 and 404. | Only 202 and 503 |
 | `TestRemovalIsPendingAtASuccessorThatSeesNoLostMajority` | "Not confirmed" also holds if no standby has taken over. | It requires the takeover. The earlier precondition, an attachment within 1 s, fails on main. |
-| `TestRemovalInLongEndedRoomSurvivesLossOfStore` | It accepted the refusal of all earlier tokens in place of the revocation. | The assertion of 59a92dc7, unless every node has restarted |
+| `TestRemovalInLongEndedRoomSurvivesLossOfStore` | It accepted the refusal of all earlier tokens in place of the revocation. | The assertion of 59a92dc7 |
 
 ## Accepted
 
@@ -53,11 +53,10 @@ In each, a room ends, the store is lost, and the room returns with its members. 
 |---|---|
 | An earlier owner is unreachable for over 10 minutes, and the final holders have discarded their copies. With a revocation, 59a92dc7 kept them. | Fixed: the copy of an ended room stays while it has a revocation, without its log. |
 | A rolled-back disk lists members, and a node's copy of an earlier meeting's end counted as their report. | Fixed: only a copy with members does. |
-| As the first, without a revocation. 59a92dc7 fails too. | Open: `TestEndPrevailsOverAnOwnerThatWasPausedBeyondTheRetention` |
-| An earlier owner is unreachable, and the final holders restart in turn. 59a92dc7 passes, by its handovers. | Open: `TestRemovalPrevailsOverAnOwnerThatWasPausedDuringARollingRestart` |
+| As the first, without a revocation. 59a92dc7 fails too. | Fixed (`generations.md`): `TestEndPrevailsOverAnOwnerThatWasPausedBeyondTheRetention` |
+| An earlier owner is unreachable, and the final holders restart in turn. 59a92dc7 passes, by its handovers. | Fixed (`generations.md`): `TestRemovalPrevailsOverAnOwnerThatWasPausedDuringARollingRestart` |
 
 An exposure record does not cover these, since it ends when the clients acknowledge, while the stale copy remains.
-One untried fix: a node whose record was deactivated for silence reports no room with members.
 
 Not bugs, as far as tested: 300 schedules of invalid `data`, `applied` and `resume` fields, beside restarts, outages and
 store losses, caused no panic, and no gap or loss for other members.

@@ -58,11 +58,7 @@ func TestRemovalInLongEndedRoomSurvivesLossOfStore(t *testing.T) {
 			}
 			c.Database.Restore(image)
 			c.Loop.RunFor(10 * time.Second)
-			if test.restartsNodes {
-				checkJoinPredatesLoss(t, c, revoked)
-			} else {
-				checkJoinIsRevoked(t, c, revoked)
-			}
+			checkJoinIsRevoked(t, c, revoked)
 			checkJoined(t, sendFirstMessage(c, newJoin(c, "ada", "invited")))
 		})
 	}

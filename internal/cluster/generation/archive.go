@@ -30,6 +30,11 @@ type archivedCopy struct {
 	usageTime eventloop.Time
 	// retiredEpoch is the highest of the earlier rooms of this name.
 	retiredEpoch profile.Epoch
+	// predecessor is the copy of an earlier room of this name that has ended with DroppedHolders, or nil.
+	// It replaces this copy at its expiry.
+	predecessor *archivedCopy
+	// isHandedOver means that TakeEndedCopies has returned the copy.
+	isHandedOver bool
 }
 
 // report is the transfer of an Archive to one generation.
@@ -102,41 +107,65 @@ func (a *Archive) ApplyDelta(delta *roster.Delta) {
 }
 
 func (a *Archive) replaceCopy(copied *roster.Copy) {
-	a.copies[copied.Header.Room] = &archivedCopy{
-		Copy: copied, usageTime: a.loop.Now(), retiredEpoch: a.GetRetiredEpoch(copied.Header),
+	next := &archivedCopy{Copy: copied, usageTime: a.loop.Now(), retiredEpoch: a.GetRetiredEpoch(copied.Header)}
+	if known := a.copies[copied.Header.Room]; known != nil {
+		next.predecessor = known.predecessor
+		if known.Header.IsOtherRoom(copied.Header) && known.Header.MemberCount == 0 && known.hasDroppedHolders() {
+			next.predecessor = known
+		}
+	}
+	a.copies[copied.Header.Room] = next
+}
+
+func (a *Archive) isExpired(archived *archivedCopy) bool {
+	return a.loop.Now().Sub(archived.usageTime) > roster.Retention
+}
+
+func (a *Archive) removeCopy(room string) {
+	if predecessor := a.copies[room].predecessor; predecessor != nil {
+		a.copies[room] = predecessor
+	} else {
+		delete(a.copies, room)
 	}
 }
 
-// RemoveExpired removes the copies of the rooms for which isHeld has been false for roster.Retention. That of an ended room
-// stays while it has a revocation at clockTime, or source has exposure records for it. A former holder that was
-// unreachable at the end may report the room with its former members, including a removed one.
-func (a *Archive) RemoveExpired(source store.Store, clockTime storeclock.Time, isHeld func(room string) bool) {
+// RemoveExpired removes the copies of the rooms for which isHeld has been false for roster.Retention. That of an ended
+// room stays while it has a revocation at clockTime or DroppedHolders, or source has exposure records for it. A former
+// holder that was unreachable at the end may report the room with its former members, including a removed one.
+// The result has the headers that stay only for their DroppedHolders, which the caller must dismiss.
+func (a *Archive) RemoveExpired(
+	source store.Store, clockTime storeclock.Time, isHeld func(room string) bool,
+) (undismissed []roster.Header) {
 	var exposedRooms []string
-	for room, archived := range a.copies {
+	for _, room := range slices.Sorted(maps.Keys(a.copies)) {
+		archived := a.copies[room]
 		switch {
 		case isHeld(room):
 			archived.usageTime = a.loop.Now()
-		case a.loop.Now().Sub(archived.usageTime) <= roster.Retention:
-		case archived.Header.MemberCount == 0 && archived.Header.HasActiveRemovals(clockTime):
-			if archived.Header.UnreportedVersion == 0 {
-				// Every change has expired, and a revocation lasts for weeks.
-				archived.Log = nil
-			}
-		case archived.Header.MemberCount == 0 && len(archived.Header.Exposure.Records) > 0:
+		case !a.isExpired(archived):
+		case archived.Header.MemberCount > 0:
+			a.removeCopy(room)
+		case archived.Header.HasActiveRemovals(clockTime):
+			archived.removeExpiredLog()
+		case archived.hasDroppedHolders():
+			archived.removeExpiredLog()
+			undismissed = append(undismissed, archived.Header)
+		case len(archived.Header.Exposure.Records) > 0:
 			exposedRooms = append(exposedRooms, room)
 		default:
-			delete(a.copies, room)
+			a.removeCopy(room)
 		}
 	}
-	for _, room := range slices.Sorted(slices.Values(exposedRooms)) {
+	for _, room := range exposedRooms {
 		archived := a.copies[room]
 		archived.usageTime = a.loop.Now()
 		roster.ReadHeader(source, room, func(stored roster.Header, err error) {
 			if err == nil && len(stored.Exposure.Records) == 0 && a.copies[room] == archived && !isHeld(room) {
-				delete(a.copies, room)
+				a.removeCopy(room)
 			}
 		})
 	}
+	return undismissed
 }
 
 // StartReport writes every copy to target, and then calls done. It abandons an earlier report.

@@ -161,6 +161,7 @@ func (w *Writer) scheduleBatch() {
 
 func (w *Writer) executeBatch() {
 	if w.inFlight == nil {
+		w.stagedHeader.addDroppedHolders(w.header)
 		w.inFlight = w.buildBatch()
 	}
 	w.store.Execute(w.inFlight.transaction, w.handleResult)

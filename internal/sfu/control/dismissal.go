@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -78,13 +79,13 @@ func (n *Node) handleDismissal(dismissal *wire.Dismissal) {
 			return
 		}
 	}
-	switch dismissal.Owner.Address {
+	switch address := cmp.Or(dismissal.ReplyAddress, dismissal.Owner.Address); address {
 	case "":
 		// The room has been released.
 	case n.self.Address:
 		n.handleDismissalAck(ack)
 	default:
-		n.send(dismissal.Owner.Address, &wire.Envelope{DismissalAck: ack})
+		n.send(address, &wire.Envelope{DismissalAck: ack})
 	}
 }
 
@@ -103,6 +104,7 @@ func (r *ownedRoom) handleOwnDrop(owner roster.Grant) {
 }
 
 func (n *Node) handleDismissalAck(ack *wire.DismissalAck) {
+	n.archive.HandleDismissalAck(ack.Room, ack.Grant)
 	r := n.rooms.Get(ack.Room)
 	if r == nil || r.roster.GetWriter() == nil {
 		return

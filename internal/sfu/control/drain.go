@@ -160,7 +160,8 @@ func (d *drain) moveRooms() {
 	}
 	// Owners replace a draining standby at their next heartbeat, if they have another peer.
 	isStandbyNeeded := n.standbyRooms.GetCount() > 0 && now.Sub(d.startTime) < protectionTimeout
-	if hasTarget && (n.rooms.GetCount() > 0 || isStandbyNeeded) || hasUndeliveredEvents && isFlushing {
+	hasUnsentCopies := n.handOverEndedRooms()
+	if hasTarget && (n.rooms.GetCount() > 0 || isStandbyNeeded) || hasUndeliveredEvents && isFlushing || hasUnsentCopies {
 		d.busyTime = now
 	}
 	isIdle := now.Sub(d.busyTime) > handoverOverlap+maintenanceInterval

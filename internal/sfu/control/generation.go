@@ -22,7 +22,7 @@ func (n *Node) openStore() {
 	}})
 	n.archive = generation.NewArchive(n.loop, n.logger)
 	n.loop.RunEvery(archiveSweepInterval, func() {
-		n.archive.RemoveExpired(n.store, n.clock.GetLowerBound(), n.isRoomHeld)
+		n.dismissDroppedHolders(n.archive.RemoveExpired(n.store, n.clock.GetLowerBound(), n.isRoomHeld))
 	})
 }
 
@@ -60,6 +60,7 @@ func (n generationReporter) WriteCopies(target roster.ReportTarget, done func())
 			r.roster.RewriteDataLog()
 		}
 	}
+	n.archive.RemoveExpiredRosters(n.isRoomHeld)
 	n.archive.StartReport(target, done)
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 )
 
@@ -71,25 +70,72 @@ func TestRemovalPrevailsOverAnOwnerThatWasPausedBeyondTheRetention(t *testing.T)
 }
 
 func TestEndPrevailsOverAnOwnerThatWasPausedBeyondTheRetention(t *testing.T) {
-	expectedfailure.Mark(t, "the final holders of a room without a revocation discard their copies after 10 minutes")
 	c, member, owner := endRoomBesidePausedOwner(t, "end")
 	c.Loop.RunFor(roster.Retention + 2*time.Minute)
 	resetAllConnections(c, owner)
 	checkRoomStaysEnded(t, c, memstore.New(), member)
 }
 
-func TestRemovalPrevailsOverAnOwnerThatWasPausedDuringARollingRestart(t *testing.T) {
-	expectedfailure.Mark(t, "a draining node hands no ended room over, so only the paused owner's earlier copy is reported")
-	c, member, owner := endRoomBesidePausedOwner(t, "remove", "end")
+// restartOtherNodes drains and restarts each node except excluded, one at a time.
+func restartOtherNodes(c *cluster, excluded *process) {
 	for _, node := range c.Nodes {
-		if node != owner {
+		if node != excluded {
 			stopNodes(c, node)
 			node.Restart()
 			c.Loop.RunFor(5 * time.Second)
 		}
 	}
+}
+
+func TestRemovalPrevailsOverAnOwnerThatWasPausedDuringARollingRestart(t *testing.T) {
+	c, member, owner := endRoomBesidePausedOwner(t, "remove", "end")
+	restartOtherNodes(c, owner)
 	resetAllConnections(c, owner)
 	checkRoomStaysEnded(t, c, memstore.New(), member)
+}
+
+func TestEndPrevailsOverTheCopyOfADismissedOwnerAfterARollingRestart(t *testing.T) {
+	c, member, owner := endRoomBesidePausedOwner(t, "end")
+	resetAllConnections(c, owner)
+	owner.SetPaused(false)
+	c.Loop.RunFor(time.Minute)
+	restartOtherNodes(c, owner)
+	checkRoomStaysEnded(t, c, memstore.New(), member)
+}
+
+func TestEndPrevailsOverAPausedOwnerAfterALaterMeetingHasExpired(t *testing.T) {
+	t.Parallel()
+	c, member, owner := endRoomBesidePausedOwner(t, "end")
+	c.Loop.RunFor(roster.Retention + 2*time.Minute)
+	if version := c.ReadRoster(room).Version; version != 0 {
+		t.Fatalf("the first meeting is stored at version %d, expected its deletion", version)
+	}
+	checkOperationCode(t, c, "end", c.StartRoom(room, 2)[0], "")
+	c.Loop.RunFor(roster.Retention + 2*time.Minute)
+	restartOtherNodes(c, owner)
+	resetAllConnections(c, owner)
+	checkRoomStaysEnded(t, c, memstore.New(), member)
+}
+
+func TestCopiesOfAnEndedRoomExpireOnceItsDroppedOwnerIsDismissedOrRetired(t *testing.T) {
+	for _, isRetired := range []bool{false, true} {
+		t.Run(fmt.Sprint("isRetired ", isRetired), func(t *testing.T) {
+			t.Parallel()
+			c, _, owner := endRoomBesidePausedOwner(t, "end")
+			hasCopy := func(node *process) bool { return node.Node.GetCopyVersion(room) > 0 }
+			c.Loop.RunFor(roster.Retention + time.Minute)
+			if isRetired {
+				owner.Restart()
+				c.Loop.RunFor(time.Minute)
+			} else {
+				owner.SetPaused(false)
+				c.Loop.RunFor(roster.Retention + 2*time.Minute)
+			}
+			if index := slices.IndexFunc(c.Nodes, hasCopy); index >= 0 {
+				t.Fatalf("node %d has a copy, expected none", index)
+			}
+		})
+	}
 }
 
 func TestCopyOfAnEarlierMeetingKeepsNoMemberOfARolledBackStore(t *testing.T) {

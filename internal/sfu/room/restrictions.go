@@ -79,6 +79,7 @@ func (r *Room) AdvanceEnforcement() {
 	for _, grant := range state.ledger.ListDroppedGrants() {
 		if config.TrackRetirement(grant) {
 			state.ledger.HandleGrantEnd(grant)
+			r.writer.RemoveDroppedHolder(grant)
 		}
 	}
 	output := state.ledger.TakeOutput(r.loop.Now())
@@ -124,6 +125,7 @@ func (r *Room) HandleHolderAck(grant roster.Grant, version uint64) {
 // HandleGrantEnd takes the proof that a dropped holder serves no client any more. The roster must be loaded.
 func (r *Room) HandleGrantEnd(grant roster.Grant) {
 	r.enforcement.ledger.HandleGrantEnd(grant)
+	r.writer.RemoveDroppedHolder(grant)
 	r.scheduleEnforcement()
 }
 
