@@ -37,3 +37,28 @@ The one for the store's clock refuted the rule as designed: "advance by compare-
 A gateway reads v and pauses, or waits out an outage, for a time T. A revocation commits with the expiry v + lifetime. The gateway then
 writes v + T, and the revocation expires T early. The model is safe with three additions: each step is bounded, each expiry includes
 that bound, and the expiry starts from a value that is current at the commit.
+
+## Results with the new control plane
+
+Seeds start at 700000. The release's search reports only a schedule's first failure, so its failing seeds were run again for promise 3 alone.
+
+| Search | Release 59a92dc7 | New control plane |
+|---|---|---|
+| 20,000 plain | 3 miss promise 3 | 4 miss promise 3 |
+| 3,000 extended | 11 lose a roster, 9 miss promise 3, 2 do not converge | 1 misses promise 3, 3 do not converge |
+| 1,500 with `--requests` | | All pass |
+
+The roster counts do not compare: the release's search excused no destroyed roster. The extra plain miss is seed 705869, by 0.1 s. It passes when
+every client has the fallback stream, and its cause is unknown.
+
+Of 2,000 schedules with `--requests --extended`, two rewound a screen tile, which is open. Four were faults of the checker, all after a loss of the store or of every node:
+
+- It counted an echo that arrived on a connection which the client had closed (twice).
+- It assumed that a commit has a copy while every node runs. An owner that is cut off before the store's reply has none, and `GET members` can read it.
+- It underestimated the bytes of small messages, whose backlog can exceed the budget.
+
+The check allows a gap after any loss of the store, and a second index for a message that is repeated after such a gap. That is laxer than
+necessary where the previous owner survives, which `TestOpenFindingsRepeatNoMessage` records.
+
+On real processes, the record of a separate raw client had no wrong answer in 62 random faults, many with store losses, and 13 faults under 900 clients.
+Its one complaint was housekeeping: an ended room whose owner has died keeps that owner in its header for up to 100 s, and the script waited about 60 s.
