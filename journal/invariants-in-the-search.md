@@ -47,11 +47,12 @@ Seeds start at 700000. The release's search reports only a schedule's first fail
 | 20,000 plain | 3 miss promise 3 | 4 miss promise 3 |
 | 3,000 extended | 11 lose a roster, 9 miss promise 3, 2 do not converge | 1 misses promise 3, 3 do not converge |
 | 1,500 with `--requests` | | All pass |
+| 900 with `--requests --extended`, after the fixes below | | All pass |
 
 The roster counts do not compare: the release's search excused no destroyed roster. The extra plain miss is seed 705869, by 0.1 s. It passes when
 every client has the fallback stream, and its cause is unknown.
 
-Of 2,000 schedules with `--requests --extended`, two rewound a screen tile, which is open. Four were faults of the checker, all after a loss of the store or of every node:
+Of 2,000 schedules with `--requests --extended`, two rewound a screen tile, which has since been fixed. Four were faults of the checker, all after a loss of the store or of every node:
 
 - It counted an echo that arrived on a connection which the client had closed (twice).
 - It assumed that a commit has a copy while every node runs. An owner that is cut off before the store's reply has none, and `GET members` can read it.
