@@ -134,3 +134,4 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [The extended search's findings on promise 1](roster-findings-of-the-extended-search.md)
 - [Audit of the tests since 7f5a4ee](test-audit.md)
 - [Review of the tests that changed since 59a92dc7](test-review.md)
+- [Tests replaced with the checker's changes](replaced-tests-checker.md)

@@ -60,3 +60,14 @@ every second, and mutes with a node down 179 ms at p99. It needs a quiet machine
 The log is now decoded 64 KiB, or one entry, at a time. Computing webhook IDs only when they are posted removed about a
 fifth of the claim's profile, but the gain is below the noise. The rest is `Room.LoadRoster`, which still visits every
 member in one callback. Other runs gave 10 to 38 ms, so the bound of 20 ms is not shown.
+
+## The full benchmark
+
+Three runs each on an otherwise idle 32-core machine, p99 in milliseconds. The wait is that of its vCPUs for the host's, in seconds.
+
+| Commit | Join | Mute with a node down | Removal with a node down | Wait |
+|---|---|---|---|---|
+| fc938644, before | 1,169; 1,149; 1,151 | 59; 166; 83 | 66; 133; 108 | 115; 19; 3 |
+| a290d19c, after | 104; 89; 97 | 488; 125; 52 | 485; 158; 52 | 1,212; 787; 20 |
+
+The host disturbed the first two later runs, so they do not show whether pacing the scrub suffices.
