@@ -63,3 +63,8 @@ necessary where the previous owner survives, which `TestOpenFindingsRepeatNoMess
 
 On real processes, the record of a separate raw client had no wrong answer in 62 random faults, many with store losses, and 13 faults under 900 clients.
 Its one complaint was housekeeping: an ended room whose owner has died keeps that owner in its header for up to 100 s, and the script waited about 60 s.
+
+## Final code against the release
+
+Seeds from 81000001 (20,001 plain) and 82000001 (3,000 extended), at 38b16860 and 59a92dc7. Plain: one miss of promise 3 each (81005059; the release 81009090). Extended: the same two misses in both,
+one node not ready in each, and ten roster violations in the release only, whose checker excuses no destroyed room. On the seeds from 700000, an earlier commit had four plain misses against the release's three.
