@@ -78,7 +78,7 @@ rooms: [{size: 2, links: a, join: {over: 0s}}], faults: [{at: 2s, target: "sfu:b
 		// Redundancy and resends repair a varying part of the audio, but no repair carries the video through this loss.
 		result := measureFault(t, "action: packet-loss, share: 80%")
 		checkFigure(t, "video stall", result.VideoStall.Mean, 0.15, 1)
-		checkFigure(t, "quality", result.Links["a"].QualityMean, 0, 0.3)
+		checkFigure(t, "quality", result.Links["a"].QualityMean, 0, 0.15)
 	})
 	t.Run("rate-limit", func(t *testing.T) {
 		t.Parallel()
