@@ -11,6 +11,7 @@ import (
 
 // TestAdmissionFollowsMeasuredLoad makes the same joins over 25 s.
 func TestSurgeIsAdmittedWithinEgressCapacity(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{EgressLimit: 200 * bwe.Mbps})
 	for _, node := range c.Nodes {
 		node.Workers.EgressPerSession = 2 * bwe.Mbps
@@ -23,6 +24,7 @@ func TestSurgeIsAdmittedWithinEgressCapacity(t *testing.T) {
 }
 
 func TestRetriesOfASurgeFollowItsMeasuredEgress(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		egress             bwe.Bitrate
 		minCount, maxCount int

@@ -107,6 +107,7 @@ func TestDroppedStandbyNeverClaimsAndItsClientsRejoin(t *testing.T) {
 }
 
 func TestStandbyBeyondAmbiguousPartitionConfirmsNoResumeAfterALeave(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 4, ZoneCount: 1, GatewayCount: 3})
 	for range 2 {
 		member := c.NewClient(room)
@@ -125,6 +126,7 @@ func TestStandbyBeyondAmbiguousPartitionConfirmsNoResumeAfterALeave(t *testing.T
 }
 
 func TestAmbiguousPartitionSplitsNoCallAndConfirmsNoFalseRemoval(t *testing.T) {
+	t.Parallel()
 	for _, partition := range ambiguousPartitions {
 		for _, delay := range []time.Duration{0, 300 * time.Millisecond, 2 * time.Second, 12 * time.Second} {
 			t.Run(fmt.Sprintf("%+v, after %s", partition, delay), func(t *testing.T) {
@@ -156,6 +158,7 @@ func TestAmbiguousPartitionSplitsNoCallAndConfirmsNoFalseRemoval(t *testing.T) {
 
 // Each host has a node, a gateway and a store member, so the second failure ends the store's quorum.
 func TestRoomSurvivesTwoHostFailuresWithoutStore(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		zoneCount, observerCount       int
 		isHang, hasClientAtLastGateway bool
@@ -206,6 +209,7 @@ func getTakeoverTimeout(isHang bool) time.Duration {
 }
 
 func TestRoomSurvivesExitOfOneOfTwoZonesWithoutStore(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 4, ZoneCount: 2})
 	clients := c.StartRoom(room, 2)
 	owner, _ := c.GetRoles(room)
@@ -218,6 +222,7 @@ func TestRoomSurvivesExitOfOneOfTwoZonesWithoutStore(t *testing.T) {
 }
 
 func TestClientsThatStopAfterZoneFailureCauseNoLastingRefusal(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		stopCount                int
 		delay                    time.Duration
@@ -249,6 +254,7 @@ func TestClientsThatStopAfterZoneFailureCauseNoLastingRefusal(t *testing.T) {
 }
 
 func TestClientThatExitsAfterZoneFailureCausesNoRefusal(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{ZoneCount: 3})
 	clients := startMixedRoom(c, 2)
 	moveToGateway(c, clients, c.Gateways[1])

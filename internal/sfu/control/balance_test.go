@@ -9,6 +9,7 @@ import (
 )
 
 func TestLoadIsBalancedAndControlTrafficIsFlat(t *testing.T) {
+	t.Parallel()
 	smallImbalance, smallRate := measureCluster(t, 20, false)
 	largeImbalance, largeRate := measureCluster(t, 60, false)
 	if max(smallImbalance, largeImbalance) > 1.3 || largeRate > 1.1*smallRate {
@@ -18,6 +19,7 @@ func TestLoadIsBalancedAndControlTrafficIsFlat(t *testing.T) {
 }
 
 func TestOvercommittedStandbyIsRelievedByNewNode(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{MaxParticipants: 60})
 	startSurge(c, "", slices.Repeat([]int{6}, 16), 5*time.Second, false)
 	c.Loop.RunFor(7 * time.Second)
@@ -30,6 +32,7 @@ func TestOvercommittedStandbyIsRelievedByNewNode(t *testing.T) {
 }
 
 func TestRepeatedFailuresDoNotConcentrateRooms(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 5})
 	clients := startSurge(c, "", slices.Repeat([]int{4}, 100), 2*time.Second, true)
 	for range 6 {
@@ -47,6 +50,7 @@ func TestRepeatedFailuresDoNotConcentrateRooms(t *testing.T) {
 }
 
 func TestLargeNodeSpreadsItsStandbysOverMorePeers(t *testing.T) {
+	t.Parallel()
 	const roomCount, roomSize, maxInheritedCount = 120, 6, 60
 	c := controltest.New(t, controltest.Options{NodeCount: 25, GatewayCount: 1, MaxParticipants: 2000})
 	// A gateway that reaches only one node places every room there.
@@ -66,12 +70,14 @@ func TestLargeNodeSpreadsItsStandbysOverMorePeers(t *testing.T) {
 }
 
 func TestSurgeDoesNotOverfillTheEmptiestNodes(t *testing.T) {
+	t.Parallel()
 	if imbalance := getImbalance(startPeak(t, 25, 20*time.Second)); imbalance > 1.3 {
 		t.Fatalf("busiest over median is %.2f, expected at most 1.3", imbalance)
 	}
 }
 
 func TestNodeGivesAwayRoomsThatOutgrewTheirPlacement(t *testing.T) {
+	t.Parallel()
 	const nodeCount, roomSize, grownSize = 12, 6, 18
 	c := controltest.New(t, controltest.Options{NodeCount: nodeCount})
 	clients := startSurge(c, "", slices.Repeat([]int{roomSize}, 15*nodeCount), 5*time.Second, true)

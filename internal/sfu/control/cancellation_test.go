@@ -11,6 +11,7 @@ import (
 )
 
 func TestCancellationReachesBothStandbysBeforeItsConfirmation(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	c.StartRoom(room, 1)
 	socket, informedStandbys := c.Dial(c.Gateways[0]), map[*process]bool{}
@@ -27,6 +28,7 @@ func TestCancellationReachesBothStandbysBeforeItsConfirmation(t *testing.T) {
 }
 
 func TestRemovalInReleasedRoomReachesBothStandbysBeforeItsConfirmation(t *testing.T) {
+	t.Parallel()
 	for _, operation := range []string{"cancellation", "revocation"} {
 		t.Run(operation, func(t *testing.T) {
 			c := controltest.New(t, controltest.Options{})
@@ -56,6 +58,7 @@ func TestRemovalInReleasedRoomReachesBothStandbysBeforeItsConfirmation(t *testin
 }
 
 func TestNewOwnerWithoutStoreConfirmsNoResumeAfterAnAnnouncedCancellation(t *testing.T) {
+	t.Parallel()
 	for _, isBlocked := range []bool{false, true} {
 		t.Run(fmt.Sprintf("standbys blocked %t", isBlocked), func(t *testing.T) {
 			c := controltest.New(t, controltest.Options{})
@@ -88,6 +91,7 @@ func TestNewOwnerWithoutStoreConfirmsNoResumeAfterAnAnnouncedCancellation(t *tes
 }
 
 func TestNewOwnerCompletesACancellationThatAwaitedAHungStandby(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := startMixedRoom(c, 2)
 	observer, leaving := clients[0], clients[len(clients)-1]

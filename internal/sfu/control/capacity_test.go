@@ -56,6 +56,7 @@ func checkRefusals(t *testing.T, clients []*client, resource string) {
 
 // 20,000 people join in 10 s, more than fit, and one node has just started.
 func TestJoinSurgeOnStaleLoadFigures(t *testing.T) {
+	t.Parallel()
 	const limit = 1000
 	c := controltest.New(t, controltest.Options{NodeCount: 19, GatewayCount: 4, MaxParticipants: limit})
 	running := startSurge(c, "running-", slices.Repeat([]int{6}, 300), time.Second, true)
@@ -82,6 +83,7 @@ func TestJoinSurgeOnStaleLoadFigures(t *testing.T) {
 
 // A node can read a room's header before its owner has learned that the claim committed.
 func TestEveryJoinCompletesDespiteSlowStoreReplies(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 6, GatewayCount: 4})
 	c.StoreReplyJitter = 50 * time.Millisecond
 	clients := startSurge(c, "", slices.Repeat([]int{4}, 200), 100*time.Millisecond, true)
@@ -94,6 +96,7 @@ func TestEveryJoinCompletesDespiteSlowStoreReplies(t *testing.T) {
 }
 
 func TestSizeHintKeepsCapacityForLateMembers(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 1, MaxParticipants: 60})
 	first := c.NewClient(room)
 	first.Claims.SizeHint = 30
@@ -111,6 +114,7 @@ func TestSizeHintKeepsCapacityForLateMembers(t *testing.T) {
 }
 
 func TestJoinsToOneRoomShareTransactions(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	writeCount := c.WriteCount
 	clients := startSurge(c, "", []int{300}, 20*time.Millisecond, true)
@@ -122,6 +126,7 @@ func TestJoinsToOneRoomShareTransactions(t *testing.T) {
 }
 
 func TestFullClusterSurvivesCrash(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 4, MaxParticipants: 60})
 	clients := startSurge(c, "", slices.Repeat([]int{6}, 50), 5*time.Second, false)
 	c.Loop.RunFor(7 * time.Second)
@@ -140,6 +145,7 @@ func TestFullClusterSurvivesCrash(t *testing.T) {
 }
 
 func TestAdmissionFollowsMeasuredLoad(t *testing.T) {
+	t.Parallel()
 	// Either resource is exhausted by 100 participants.
 	for resource, setCost := range map[string]func(*controltest.Workers){
 		"CPU":    func(w *controltest.Workers) { w.CPUPerSession = 0.01 },
@@ -165,6 +171,7 @@ func TestAdmissionFollowsMeasuredLoad(t *testing.T) {
 }
 
 func TestEgressLimitIsSharedAmongReceiversOfAllWorkers(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 1, WorkerCount: 4, EgressLimit: 36 * bwe.Mbps})
 	for _, name := range slices.Repeat([]string{room, "small"}, 3) {
 		waitForMedia(t, c, 5*time.Second, []*client{c.NewClient(name).Start()})
@@ -184,6 +191,7 @@ func TestEgressLimitIsSharedAmongReceiversOfAllWorkers(t *testing.T) {
 }
 
 func TestOutgrownRoomMovesToEmptierNode(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 1, MaxParticipants: 60})
 	clients := startSurge(c, "", slices.Repeat([]int{6}, 10), 0, false)
 	c.Loop.RunFor(time.Second)
@@ -197,6 +205,7 @@ func TestOutgrownRoomMovesToEmptierNode(t *testing.T) {
 }
 
 func TestSlowClientsDelayNobodyElse(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{100, 300} {
 		c := controltest.New(t, controltest.Options{})
 		var prompt, slow []*client

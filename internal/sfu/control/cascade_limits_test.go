@@ -7,6 +7,7 @@ import (
 )
 
 func TestNodeThatInheritsMoreThanItsCPUCarriesIsNotTakenOver(t *testing.T) {
+	t.Parallel()
 	expectedfailure.Mark(t, "heartbeat replies wait on the control loop, which an inheritance beyond the node's CPU delays by over 450 ms")
 	// The bug shows at about half of the seeds.
 	for _, offset := range []uint64{0, 1, 5, 6} {

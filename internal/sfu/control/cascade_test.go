@@ -146,6 +146,7 @@ func TestFaultsDoNotSpreadAmongNodesWithLimitedCPU(t *testing.T) {
 
 // Every node runs for 100 ms in each 400 ms, out of step with the others.
 func TestOverloadCausesNoCascade(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 4})
 	var clients []*client
 	for index := range 8 {
@@ -164,6 +165,7 @@ func TestOverloadCausesNoCascade(t *testing.T) {
 }
 
 func TestICERestartsArePacedAfterTakeover(t *testing.T) {
+	t.Parallel()
 	const memberCount = 100
 	c := controltest.New(t, controltest.Options{NodeCount: 4})
 	clients := c.StartRoom(room, memberCount)
@@ -185,6 +187,7 @@ func TestICERestartsArePacedAfterTakeover(t *testing.T) {
 }
 
 func TestNodeThatWasTakenOverAliveGetsNewWorkLast(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 3)
 	paused, _ := c.GetRoles(room)

@@ -12,6 +12,7 @@ import (
 )
 
 func TestEmptyRoomIsKeptForRetentionWhateverTheClockSkew(t *testing.T) {
+	t.Parallel()
 	for _, skew := range []time.Duration{-time.Hour, time.Hour} {
 		c := controltest.New(t, controltest.Options{NodeCount: 1})
 		c.NewClient(room).Start().Leave()
@@ -47,6 +48,7 @@ func startClockFaults(c *cluster, seed uint64) {
 }
 
 func TestRandomFaultSchedulesConvergeWithClockFaults(t *testing.T) {
+	t.Parallel()
 	for seed := range *scheduleCount / 2 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

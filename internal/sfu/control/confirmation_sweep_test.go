@@ -53,6 +53,7 @@ func (test holderLossCase) startCall(t *testing.T) (c *cluster, clients []*clien
 }
 
 func TestRequestsAreConfirmedAfterTheCrashOfOneHost(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(*confirmationCaseCount) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		test := newHolderLossCase(random)
@@ -89,6 +90,7 @@ func TestRequestsAreConfirmedAfterTheCrashOfOneHost(t *testing.T) {
 }
 
 func TestNoRequestIsConfirmedWhileALostHolderServesTheMember(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(*confirmationCaseCount) {
 		random := rand.New(rand.NewPCG(seed, 2))
 		test := newHolderLossCase(random)

@@ -25,6 +25,7 @@ func endRoomWithoutStandbys(c *cluster, member *client, isReset bool, outageDura
 }
 
 func TestEndOfARoomPrevailsOverTheStandbysThatMissedIt(t *testing.T) {
+	t.Parallel()
 	for _, nodeCount := range []int{2, 3} {
 		for _, isReset := range []bool{false, true} {
 			for outageDuration := time.Second; outageDuration <= 12*time.Second; outageDuration += 500 * time.Millisecond {
@@ -41,6 +42,7 @@ func TestEndOfARoomPrevailsOverTheStandbysThatMissedIt(t *testing.T) {
 }
 
 func TestLeaveWithoutStandbysIsCopiedWhenPeersReturn(t *testing.T) {
+	t.Parallel()
 	for _, memberCount := range []int{1, 2} {
 		for _, isStoreDown := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%d members, store down %t", memberCount, isStoreDown), func(t *testing.T) {
@@ -70,6 +72,7 @@ func TestLeaveWithoutStandbysIsCopiedWhenPeersReturn(t *testing.T) {
 }
 
 func TestRoomThatIsEmptyAtItsTakeoverGetsStandbys(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	member := c.StartRoom(room, 1)[0]
 	c.Loop.RunFor(2 * time.Second)

@@ -43,6 +43,7 @@ func startClusterWithBlockedUnreliableNode(t *testing.T) (c *cluster, clients []
 }
 
 func TestUnreliableNodeThatReachesNoClientReplacesNoStandby(t *testing.T) {
+	t.Parallel()
 	c, clients, blocked := startClusterWithBlockedUnreliableNode(t)
 	checkStandbysAreKept(t, c, blocked, 25*time.Second)
 	checkStandbyRoomCount(t, blocked, 0)
@@ -64,6 +65,7 @@ func startClusterWithBlockedNewNode(t *testing.T, nodeCount int) (c *cluster, cl
 }
 
 func TestNewNodeReplacesNoStandbyUntilItReachesClients(t *testing.T) {
+	t.Parallel()
 	for name, nodeCount := range map[string]int{"it fills a vacant rank": 2, "it displaces second standbys": 4} {
 		t.Run(name, func(t *testing.T) {
 			c, clients, blocked := startClusterWithBlockedNewNode(t, nodeCount)
@@ -83,6 +85,7 @@ func TestNewNodeReplacesNoStandbyUntilItReachesClients(t *testing.T) {
 
 // The signalling-only rooms sort first, so the rebalancing gives the new node no client with a media path to check.
 func TestNewNodeBecomesFirstStandbyOfSignallingOnlyRooms(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{MaxParticipants: 30})
 	var clients []*client
 	for index := range 54 {
@@ -103,6 +106,7 @@ func TestNewNodeBecomesFirstStandbyOfSignallingOnlyRooms(t *testing.T) {
 }
 
 func TestDrainBesideNewNodeThatReachesNoClientCausesNoRejoin(t *testing.T) {
+	t.Parallel()
 	c, clients, blocked := startClusterWithBlockedNewNode(t, 4)
 	c.Loop.RunFor(20 * time.Second)
 	drainWithoutGap(t, c, c.Nodes[0], clients)
@@ -112,6 +116,7 @@ func TestDrainBesideNewNodeThatReachesNoClientCausesNoRejoin(t *testing.T) {
 
 // The owner crashes during a replacement, so the next owner adopts the successor as its first standby.
 func TestInheritedUnreliableStandbyThatReachesNoClientLosesTheFirstRank(t *testing.T) {
+	t.Parallel()
 	c, clients, blocked := startClusterWithBlockedUnreliableNode(t)
 	c.WaitUntil(10*time.Second, "the unreliable node is a standby", func() bool { return len(blocked.Node.GetStatus().StandbyRooms) > 0 })
 	c.Loop.RunFor(2 * time.Second)
@@ -123,6 +128,7 @@ func TestInheritedUnreliableStandbyThatReachesNoClientLosesTheFirstRank(t *testi
 }
 
 func TestRoomFailsOverTwiceWhenTheStoreFailsDuringAFailedReplacement(t *testing.T) {
+	t.Parallel()
 	expectedfailure.Mark(t, "a room has two grants, so a successor displaces the second standby before it can check a path")
 	c, clients, blocked := startClusterWithBlockedUnreliableNode(t)
 	c.WaitUntil(10*time.Second, "the unreliable node is a standby", func() bool { return len(blocked.Node.GetStatus().StandbyRooms) > 0 })
@@ -140,6 +146,7 @@ func TestRoomFailsOverTwiceWhenTheStoreFailsDuringAFailedReplacement(t *testing.
 }
 
 func TestBlockedStandbyOfSignallingOnlyRoomIsReplacedOnceTheRoomHasMedia(t *testing.T) {
+	t.Parallel()
 	expectedfailure.Mark(t, "a peer that reaches no client is excluded as a successor, but is not retired as an installed standby")
 	c := controltest.New(t, controltest.Options{MaxParticipants: 60})
 	for index := range 48 {

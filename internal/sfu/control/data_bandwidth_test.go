@@ -11,6 +11,7 @@ import (
 
 // The harness carries no media packets, so the test measures the bitrate that the data messages leave, and not the loss of audio.
 func TestBulkDataLeavesBitrateForAudio(t *testing.T) {
+	t.Parallel()
 	const linkBitrate, audioBitrate, messageCount = 300_000, 32_000, 16
 	c := controltest.New(t, controltest.Options{})
 	sender, receiver := c.NewClient(room).Start(), c.NewClient(room)
@@ -26,6 +27,7 @@ func TestBulkDataLeavesBitrateForAudio(t *testing.T) {
 
 // The stream takes 87% of the link, so at half of the link's rate its backlog grows without limit.
 func TestPacingDoesNotKeepABacklogOfASteadyStream(t *testing.T) {
+	t.Parallel()
 	const burstCount, streamCount, interval = 8, 600, 400 * time.Millisecond
 	c := controltest.New(t, controltest.Options{})
 	sender, receiver := c.NewClient(room).Start(), c.NewClient(room)
@@ -50,6 +52,7 @@ func TestPacingDoesNotKeepABacklogOfASteadyStream(t *testing.T) {
 
 // Each stream takes 87% of the link.
 func TestPacingDoesNotDelayAStreamThatTheLinkCarries(t *testing.T) {
+	t.Parallel()
 	const linkByteRate, slowByteRate, interval = 750_000 / 8, 300_000 / 8, 400 * time.Millisecond
 	for name, test := range map[string]struct {
 		burstCount                   int

@@ -12,6 +12,7 @@ import (
 
 // Both standbys take the room over while the store is down, and the members follow first one and then the other.
 func TestMembersWhoFollowBothStandbysMissNoMessage(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 5, ZoneCount: 1})
 	clients := []*client{startDataClient(c, c.Gateways[0]), startDataClient(c, c.Gateways[1])}
 	clients[0].SendsFirstPending = true

@@ -169,6 +169,7 @@ func TestBacklogBehindSilentStandbysGetsTheIdleNodesBudget(t *testing.T) {
 
 // One member or process fails at a time, so some holder has each payload.
 func TestRandomFaultsLoseNoReferencedMessage(t *testing.T) {
+	t.Parallel()
 	for seed := range *scheduleCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

@@ -11,6 +11,7 @@ import (
 
 // TestBulkDataLeavesBitrateForAudio checks the mean bitrate of a transfer. This test checks it between consecutive messages.
 func TestBulkDataLeavesBitrateForAudioThroughoutATransfer(t *testing.T) {
+	t.Parallel()
 	expectedfailure.Mark(t, "the gateway measures a link by saturating it, and paces a backlog for only 20 s")
 	const linkBitrate, audioBitrate, messageCount = 300_000, 32_000, 50
 	c := controltest.New(t, controltest.Options{})

@@ -80,6 +80,7 @@ func setOffline(clients []*client, isOffline bool) {
 }
 
 func TestReplayToManyMembersIsPaced(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := startSignallingMembers(c, room, 22)
 	checkDataBursts(t, c)
@@ -91,6 +92,7 @@ func TestReplayToManyMembersIsPaced(t *testing.T) {
 }
 
 func TestHistoriesAreCopiedInTurnsAndSurviveSuccessiveDrains(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 2})
 	var senders, receivers []*client
 	for index := range 6 {
@@ -121,6 +123,7 @@ func startSlowReader(c *cluster, senderCount int) []*client {
 }
 
 func TestRosterOvertakesTheDataBacklogOfASlowReader(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := startSlowReader(c, 3)
 	reader := clients[0]
@@ -135,6 +138,7 @@ func TestRosterOvertakesTheDataBacklogOfASlowReader(t *testing.T) {
 }
 
 func TestMessagesDoNotExpireByAgeWhileAClientReadsThem(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := startSlowReader(c, 4)
 	sendLargeData(c, clients[1:], 20)
@@ -143,6 +147,7 @@ func TestMessagesDoNotExpireByAgeWhileAClientReadsThem(t *testing.T) {
 }
 
 func TestSlowReaderIsToldOfExpiredMessagesAndGetsItsEchoes(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := startSlowReader(c, 4)
 	reader := clients[0]

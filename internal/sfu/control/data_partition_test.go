@@ -44,12 +44,14 @@ func echoAfterUnclaimedTakeover(t *testing.T) *client {
 }
 
 func TestClaimAfterTheOwnerHasEchoedAloneKeepsTheMessage(t *testing.T) {
+	t.Parallel()
 	receiver := echoAfterUnclaimedTakeover(t)
 	checkDataTexts(t, []string{"text"}, receiver)
 	checkDataGapCount(t, 0, receiver)
 }
 
 func TestStandbyWithTheHistoryReportsNoGapAfterTheOtherWasFenced(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 2)
 	c.ListStandbys(room)[1].SetPaused(true)
@@ -61,6 +63,7 @@ func TestStandbyWithTheHistoryReportsNoGapAfterTheOtherWasFenced(t *testing.T) {
 }
 
 func TestResetConnectionDoesNotCountAsTheExitOfAStandby(t *testing.T) {
+	t.Parallel()
 	for _, isGatewayCutOff := range []bool{false, true} {
 		t.Run(fmt.Sprint("gateway cut off ", isGatewayCutOff), func(t *testing.T) {
 			c := controltest.New(t, controltest.Options{})
@@ -88,6 +91,7 @@ func TestResetConnectionDoesNotCountAsTheExitOfAStandby(t *testing.T) {
 }
 
 func TestMemberWhoseJoinWasNotReplicatedMissesNoLaterMessage(t *testing.T) {
+	t.Parallel()
 	for _, hasSecondTakeover := range []bool{false, true} {
 		t.Run(fmt.Sprint("second takeover ", hasSecondTakeover), func(t *testing.T) {
 			c := controltest.New(t, controltest.Options{})
@@ -115,6 +119,7 @@ func TestMemberWhoseJoinWasNotReplicatedMissesNoLaterMessage(t *testing.T) {
 }
 
 func TestCrashOfARecoveredRoomsOwnerLosesNoMessage(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 6})
 	clients := c.StartRoom(room, 2)
 	clients[1].IsOffline = true
@@ -138,6 +143,7 @@ func TestCrashOfARecoveredRoomsOwnerLosesNoMessage(t *testing.T) {
 }
 
 func TestInventedIndexIsReportedOnlyToItsMember(t *testing.T) {
+	t.Parallel()
 	for _, hasTakeover := range []bool{false, true} {
 		c := controltest.New(t, controltest.Options{})
 		clients := c.StartRoom(room, 2)

@@ -28,6 +28,7 @@ func (p *slowStartPath) addBytes(round, byteCount int) (waitCount int) {
 }
 
 func TestDataBurstDelaysDistantHeartbeatsByOneRoundTripAtMost(t *testing.T) {
+	t.Parallel()
 	const roundTrip, messageCount = 250 * time.Millisecond, 6
 	c, _ := startDistantCluster(t, 3, [3]int{250, 250, 250})
 	var senders []*client

@@ -44,6 +44,7 @@ func applyToNodes(c *cluster, isStoreBlocked bool, apply func(*process)) {
 
 // Members send on both sides of a partition, a newcomer joins the store's side, and a further fault follows.
 func TestPartitionOfAllHoldersLosesNoMessage(t *testing.T) {
+	t.Parallel()
 	for name, applyFault := range map[string]func(*cluster){
 		"no fault":        func(*cluster) {},
 		"new owner exits": func(c *cluster) { getOwnerWithStore(c).Kill() },
@@ -85,6 +86,7 @@ func TestPartitionOfAllHoldersLosesNoMessage(t *testing.T) {
 
 // The sender's connection reaches the old owner, and its gateway moves it when the partition ends.
 func TestMovedConnectionWithoutFirstPendingSkipsNoMessage(t *testing.T) {
+	t.Parallel()
 	c, receiver, sender := recoverBeyondPartition(t)
 	c.Loop.RunFor(100 * time.Millisecond)
 	sender.OnlyGateway, sender.UplinkDelay, receiver.Data = c.Gateways[0], 200*time.Millisecond, nil
@@ -97,6 +99,7 @@ func TestMovedConnectionWithoutFirstPendingSkipsNoMessage(t *testing.T) {
 
 // The second standby follows the old owner during a partition. It then gets only the first standby's snapshot, which lacks the newcomer, and takes over.
 func TestSecondTakeoverAfterAnOutdatedSnapshotRepeatsNoMessage(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 5, ZoneCount: 1})
 	startDataClient(c, c.Gateways[0])
 	receiver := startDataClient(c, c.Gateways[1])

@@ -10,6 +10,7 @@ import (
 )
 
 func TestDataRetentionCountsFromDelivery(t *testing.T) {
+	t.Parallel()
 	for _, hasTakeover := range []bool{false, true} {
 		t.Run(fmt.Sprint("takeover ", hasTakeover), func(t *testing.T) {
 			c := controltest.New(t, controltest.Options{NodeCount: 3})
@@ -41,6 +42,7 @@ func TestDataRetentionCountsFromDelivery(t *testing.T) {
 
 // The replay takes about 2 minutes, and the reader is offline for 10 s of it.
 func TestMemberThatReconnectsDuringALongReplayLosesNoMessage(t *testing.T) {
+	t.Parallel()
 	for _, hasTakeover := range []bool{false, true} {
 		t.Run(fmt.Sprint("takeover ", hasTakeover), func(t *testing.T) {
 			c := controltest.New(t, controltest.Options{})

@@ -20,6 +20,7 @@ func hasStoredMessages(c *cluster) bool {
 }
 
 func TestMessagesThatAnOwnerHasEchoedAloneSurviveItsCrash(t *testing.T) {
+	t.Parallel()
 	for _, hasTakenOver := range []bool{false, true} {
 		t.Run(fmt.Sprint("the standby has taken over ", hasTakenOver), func(t *testing.T) {
 			c := controltest.New(t, controltest.Options{NodeCount: 3})
@@ -57,6 +58,7 @@ func TestMessagesThatAnOwnerHasEchoedAloneSurviveItsCrash(t *testing.T) {
 }
 
 func TestStoredMessagesExpire(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 2})
 	clients := c.StartRoom(room, 2)
 	c.ListStandbys(room)[0].Kill()
@@ -68,6 +70,7 @@ func TestStoredMessagesExpire(t *testing.T) {
 }
 
 func TestStoredMessageRetentionCountsFromDelivery(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 2})
 	sender := c.StartRoom(room, 2)[0]
 	c.ListStandbys(room)[0].Kill()

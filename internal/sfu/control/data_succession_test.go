@@ -18,6 +18,7 @@ func healPartition(c *cluster) {
 
 // The owner takes its standby for exited. The standby claims the room, with another node as its witness.
 func TestResetsThatLookLikeTheExitOfAStandbyLoseNoMessage(t *testing.T) {
+	t.Parallel()
 	for _, isOwnerStoreBlocked := range []bool{false, true} {
 		t.Run(fmt.Sprint("owner without store ", isOwnerStoreBlocked), func(t *testing.T) {
 			c := controltest.New(t, controltest.Options{NodeCount: 4})
@@ -49,6 +50,7 @@ func TestResetsThatLookLikeTheExitOfAStandbyLoseNoMessage(t *testing.T) {
 }
 
 func TestMessagesWaitThroughATakeoverWhileTheStoreIsDown(t *testing.T) {
+	t.Parallel()
 	faults := map[string]func(c *cluster, owner *process){
 		"drain": func(_ *cluster, owner *process) { owner.Run(func() { owner.Node.Drain(func() {}) }) },
 		"short pause": func(c *cluster, owner *process) {
@@ -79,6 +81,7 @@ func TestMessagesWaitThroughATakeoverWhileTheStoreIsDown(t *testing.T) {
 }
 
 func TestInheritedHistorySpansPagesAndSkipsLaterMembers(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 4})
 	sender, receiver := startDataClient(c, c.Gateways[1]), startDataClient(c, c.Gateways[0])
 	c.Loop.RunFor(2 * time.Second)
@@ -111,6 +114,7 @@ func TestInheritedHistorySpansPagesAndSkipsLaterMembers(t *testing.T) {
 
 // The owner and its second standby echo with the store. The store then passes to the first standby's side, and they stay unreachable.
 func TestEchoedMessagesSurviveAPreviousOwnerThatStaysUnreachable(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 4})
 	clients := startMixedRoom(c, 1)
 	sender, absent := clients[1], clients[2]
@@ -136,6 +140,7 @@ func TestEchoedMessagesSurviveAPreviousOwnerThatStaysUnreachable(t *testing.T) {
 
 // The owner never learns that the join has committed, so its history does not list the newcomer.
 func TestInheritedHistorySkipsMemberThatThePreviousOwnerNeverSaw(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 4})
 	host := c.StartRoom(room, 1)[0]
 	sendNumberedData(c, host, "earlier ", 3, 100*time.Millisecond)

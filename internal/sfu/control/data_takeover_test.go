@@ -42,6 +42,7 @@ func pauseNodeFor(c *cluster, node *process, duration time.Duration) {
 }
 
 func TestTakeoverDuringTheCopyOfTheHistoryLosesNoMessage(t *testing.T) {
+	t.Parallel()
 	for _, pauseDuration := range []time.Duration{600 * time.Millisecond, 5 * time.Second} {
 		t.Run(fmt.Sprint("owner pauses for ", pauseDuration), func(t *testing.T) {
 			c := controltest.New(t, controltest.Options{})
@@ -74,6 +75,7 @@ func checkDataCounts(t *testing.T, expected int, clients ...*client) {
 }
 
 func TestNewStandbyThatTakesOverHasTheHistory(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients, expected := startRoomWithHistory(c)
 	standbys := c.ListStandbys(room)
@@ -90,6 +92,7 @@ func TestNewStandbyThatTakesOverHasTheHistory(t *testing.T) {
 }
 
 func TestHistoryThatNoNodeHoldsIsLoadedFromTheStore(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients, expected := startRoomWithHistory(c)
 	for _, standby := range c.ListStandbys(room) {
@@ -108,6 +111,7 @@ func TestHistoryThatNoNodeHoldsIsLoadedFromTheStore(t *testing.T) {
 
 // The first owner echoes a message, and does not replicate that fact. Its successor is replaced by a standby that has not copied the message.
 func TestSecondTakeoverKeepsAMessageThatTheFirstOwnerHasEchoed(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 2})
 	clients := c.StartRoom(room, 3)
 	owner, _ := c.GetRoles(room)
@@ -125,6 +129,7 @@ func TestSecondTakeoverKeepsAMessageThatTheFirstOwnerHasEchoed(t *testing.T) {
 
 // The owner has no standby, so another node claims the room without a replica.
 func TestClaimDuringAStallOfTheOnlyHolderLosesNoMessage(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients, expected := startRoomWithHistory(c)
 	owner, _ := c.GetRoles(room)
@@ -141,6 +146,7 @@ func TestClaimDuringAStallOfTheOnlyHolderLosesNoMessage(t *testing.T) {
 
 // No process exits, so some node holds each echoed message at all times.
 func TestRandomStallsDuringCopiesLoseNoMessage(t *testing.T) {
+	t.Parallel()
 	for seed := range *scheduleCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 9))
@@ -220,6 +226,7 @@ func dropReplyOfNextClaim(c *cluster, owner *process) {
 
 // The header then names a node that has never served the room.
 func TestLostReplyToAClaimWithoutReplicaLosesNoMessage(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients, expected := startRoomWithHistory(c)
 	owner, _ := c.GetRoles(room)
@@ -236,6 +243,7 @@ func TestLostReplyToAClaimWithoutReplicaLosesNoMessage(t *testing.T) {
 
 // Both standbys take over, and the first echoes. The second's repeated claim replaces its own header, which does not name the first.
 func TestLostReplyToTheSecondStandbysClaimLosesNoMessage(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 5, ZoneCount: 1})
 	sender, receiver := startDataClient(c, c.Gateways[1]), startDataClient(c, c.Gateways[0])
 	c.Loop.RunFor(2 * time.Second)
@@ -259,6 +267,7 @@ func TestLostReplyToTheSecondStandbysClaimLosesNoMessage(t *testing.T) {
 }
 
 func TestMemberWhoJoinedAtTheOldOwnerGetsTheSuccessorsWaitingMessages(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 5, ZoneCount: 1})
 	sender := startDataClient(c, c.Gateways[0])
 	c.Loop.RunFor(2 * time.Second)

@@ -71,6 +71,7 @@ func sendNumberedData(c *cluster, sender *client, prefix string, count int, inte
 }
 
 func TestNewMessageThatOvertakesTheRepeatsSkipsNone(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		failNodes   func(*cluster)
 		uplinkDelay time.Duration
@@ -99,6 +100,7 @@ func TestNewMessageThatOvertakesTheRepeatsSkipsNone(t *testing.T) {
 }
 
 func TestEchoFollowsTheCommitWhateverTheStandbysHave(t *testing.T) {
+	t.Parallel()
 	for _, blockedCount := range []int{1, 2} {
 		for _, isStoreDown := range []bool{false, true} {
 			for _, duration := range []time.Duration{time.Second, 2500 * time.Millisecond} {
@@ -125,6 +127,7 @@ func TestEchoFollowsTheCommitWhateverTheStandbysHave(t *testing.T) {
 }
 
 func TestOwnerWithoutStandbyEchoesOnlyAfterTheStoreConfirmsIt(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 2})
 	clients := c.StartRoom(room, 2)
 	c.IsStoreDown = true
@@ -138,6 +141,7 @@ func TestOwnerWithoutStandbyEchoesOnlyAfterTheStoreConfirmsIt(t *testing.T) {
 }
 
 func TestStandbyFailureDelaysNoMessage(t *testing.T) {
+	t.Parallel()
 	for _, nodeCount := range []int{2, 3, 4} {
 		for name, failStandby := range map[string]func(*process){"exits": (*process).Kill, "hangs": func(node *process) { node.SetPaused(true) }} {
 			t.Run(fmt.Sprint(nodeCount, " nodes, standby ", name), func(t *testing.T) {
@@ -155,6 +159,7 @@ func TestStandbyFailureDelaysNoMessage(t *testing.T) {
 }
 
 func TestOnlyNodeDeliversDataAfterAStoreOutage(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 1})
 	member := c.NewClient(room).Start()
 	c.Loop.RunFor(time.Second)
@@ -167,6 +172,7 @@ func TestOnlyNodeDeliversDataAfterAStoreOutage(t *testing.T) {
 }
 
 func TestFullBacklogDisconnectsSendersAndLosesNothing(t *testing.T) {
+	t.Parallel()
 	// 126 messages of the largest size fit 4 MiB.
 	for messageCount, isDisconnected := range map[int]bool{126: false, 147: true} {
 		c := controltest.New(t, controltest.Options{})
@@ -186,6 +192,7 @@ func TestFullBacklogDisconnectsSendersAndLosesNothing(t *testing.T) {
 }
 
 func TestHistorySurvivesAHangOfTheOwnerWhileNoClientAnswers(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	member := c.StartRoom(room, 1)[0]
 	bot := c.NewClient(room)
@@ -204,6 +211,7 @@ func TestHistorySurvivesAHangOfTheOwnerWhileNoClientAnswers(t *testing.T) {
 }
 
 func TestMemberWhoseJoinWasNotReplicatedGetsNoEarlierMessage(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	host := c.StartRoom(room, 1)[0]
 	sendNumberedData(c, host, "before ", 1, 100*time.Millisecond)
@@ -218,6 +226,7 @@ func TestMemberWhoseJoinWasNotReplicatedGetsNoEarlierMessage(t *testing.T) {
 }
 
 func TestOnlyMemberThatMissedExpiredMessagesIsTold(t *testing.T) {
+	t.Parallel()
 	for _, hasTakeover := range []bool{false, true} {
 		t.Run(fmt.Sprint("takeover ", hasTakeover), func(t *testing.T) {
 			c := controltest.New(t, controltest.Options{NodeCount: 4})
@@ -244,6 +253,7 @@ func TestOnlyMemberThatMissedExpiredMessagesIsTold(t *testing.T) {
 }
 
 func TestHistoryExpiresOnTimeWhileItsRoomMoves(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 2)
 	clients[0].SendData("text")
@@ -262,6 +272,7 @@ func TestHistoryExpiresOnTimeWhileItsRoomMoves(t *testing.T) {
 }
 
 func TestLossOfEveryHolderLosesNoMessage(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 6})
 	clients := c.StartRoom(room, 2)
 	clients[1].IsOffline = true
@@ -279,6 +290,7 @@ func TestLossOfEveryHolderLosesNoMessage(t *testing.T) {
 }
 
 func TestClientAheadOfItsRoomIsToldAndReceivesLaterMessages(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 2)
 	clients[1].IsOffline = true
@@ -296,6 +308,7 @@ func TestClientAheadOfItsRoomIsToldAndReceivesLaterMessages(t *testing.T) {
 }
 
 func TestReplayedMessageNamesItsSenderAndPrecedesTheLeave(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	host := c.StartRoom(room, 1)[0]
 	host.IsOffline = true
@@ -322,6 +335,7 @@ func TestReplayedMessageNamesItsSenderAndPrecedesTheLeave(t *testing.T) {
 }
 
 func TestLeaveWaitsForTheMembersAcceptedMessages(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 2)
 	version := clients[1].RosterVersion

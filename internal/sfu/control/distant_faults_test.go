@@ -47,6 +47,7 @@ func runAcrossDistances(t *testing.T, check func(t *testing.T, c *cluster, clien
 }
 
 func TestFailureInDistantZonesMovesEachRoomOnceAndInTime(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []struct {
 		name    string
 		inject  func(*process)
@@ -70,6 +71,7 @@ func TestFailureInDistantZonesMovesEachRoomOnceAndInTime(t *testing.T) {
 }
 
 func TestDrainHandsRoomsToDistantStandbys(t *testing.T) {
+	t.Parallel()
 	runAcrossDistances(t, func(t *testing.T, c *cluster, clients []*client, node *process) {
 		node.Run(func() { node.Node.Drain(func() {}) })
 		waitForMedia(t, c, 2*time.Second, clients, node)
@@ -79,6 +81,7 @@ func TestDrainHandsRoomsToDistantStandbys(t *testing.T) {
 }
 
 func TestDistantZoneThatIsCutOffTakesNoRoom(t *testing.T) {
+	t.Parallel()
 	runAcrossDistances(t, func(t *testing.T, c *cluster, _ []*client, node *process) {
 		var inside, outside []*process
 		for index, member := range slices.Concat(c.Nodes, c.Gateways) {
@@ -100,6 +103,7 @@ func TestDistantZoneThatIsCutOffTakesNoRoom(t *testing.T) {
 }
 
 func TestLookupAwaitsDistantHoldersOfARoom(t *testing.T) {
+	t.Parallel()
 	c, clients := startDistantCluster(t, 6, [3]int{250, 250, 250})
 	name := clients[0].Claims.Room
 	owner, _ := c.GetRoles(name)

@@ -28,6 +28,7 @@ func delaySnapshots(c *cluster, delay time.Duration) {
 }
 
 func TestSecondStandbyAwaitsSnapshotsThatWaitForTheCongestionWindow(t *testing.T) {
+	t.Parallel()
 	c, clients := startDistantCluster(t, 3, [3]int{80, 150, 220})
 	failed := c.Nodes[0]
 	roomCount := len(failed.Node.GetStatus().OwnedRooms)

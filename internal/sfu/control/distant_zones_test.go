@@ -9,6 +9,7 @@ import (
 )
 
 func TestDistantZonesCauseNoNeedlessTakeover(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 9, GatewayCount: 3, ZoneCount: 3})
 	roundTripMillis := [3][3]int{{0, 80, 220}, {80, 0, 150}, {220, 150, 0}}
 	processes := slices.Concat(c.Nodes, c.Gateways)

@@ -26,6 +26,7 @@ func drainNodes(c *cluster, nodes []*controltest.Process) (haveExited func() boo
 }
 
 func TestDrainWritesRoomsBackBeforeItEnds(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	c.StartRoom(room, 3)
 	expected := c.ReadRoster(room).Changes
@@ -40,6 +41,7 @@ func TestDrainWritesRoomsBackBeforeItEnds(t *testing.T) {
 }
 
 func TestDrainWithoutTheStoreEndsAtItsTimeout(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	c.StartRoom(room, 2)
 	c.IsStoreDown = true
@@ -69,6 +71,7 @@ func checkRoomSurvivesLossOfStore(t *testing.T, c *cluster, endedNodes ...*proce
 }
 
 func TestDrainOfEveryHolderWaitsForNoPeer(t *testing.T) {
+	t.Parallel()
 	c := newClusterWithEndedRoom(t)
 	c.WaitUntil(time.Second, "every drain is done", drainEveryNode(c))
 }

@@ -34,6 +34,7 @@ func checkCapacityDuringDrains(t *testing.T, c *cluster, nodes ...*process) {
 }
 
 func TestDrainWithoutStoreOverloadsNoPeer(t *testing.T) {
+	t.Parallel()
 	expectedfailure.Mark(t, "the replacement of a standby needs the store")
 	c := startClusterWithEmptyNode(t, controltest.Options{NodeCount: 4, ZoneCount: 2}, 60)
 	for _, node := range c.Nodes {
@@ -43,11 +44,13 @@ func TestDrainWithoutStoreOverloadsNoPeer(t *testing.T) {
 }
 
 func TestSimultaneousDrainsOverloadNoPeer(t *testing.T) {
+	t.Parallel()
 	c := startClusterWithEmptyNode(t, controltest.Options{NodeCount: 6, ZoneCount: 3}, 60)
 	checkCapacityDuringDrains(t, c, c.Nodes[1], c.Nodes[4])
 }
 
 func TestDrainOfAWholeZoneOverloadsNoPeer(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{1, 2, 7} {
 		c := startClusterWithEmptyNode(t, controltest.Options{NodeCount: 6, ZoneCount: 2, Seed: seed}, 40)
 		checkCapacityDuringDrains(t, c, c.Nodes[1], c.Nodes[3], c.Nodes[5])

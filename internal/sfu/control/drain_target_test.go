@@ -28,6 +28,7 @@ func checkMediaHolds(t *testing.T, c *cluster, duration time.Duration, clients [
 }
 
 func TestDrainWaitsForPeerThatIsCutOffFromClients(t *testing.T) {
+	t.Parallel()
 	c, clients, owner, standby := startCallWithBlockedStandby(t, 5*time.Second)
 	isDrained := false
 	owner.Run(func() { owner.Node.Drain(func() { isDrained = true }) })
@@ -44,6 +45,7 @@ func TestDrainWaitsForPeerThatIsCutOffFromClients(t *testing.T) {
 }
 
 func TestDrainHandsOverToCutOffPeerBeforeItsTimeout(t *testing.T) {
+	t.Parallel()
 	c, _, owner, standby := startCallWithBlockedStandby(t, 5*time.Second)
 	isDrained := false
 	owner.Run(func() { owner.Node.Drain(func() { isDrained = true }) })
@@ -54,6 +56,7 @@ func TestDrainHandsOverToCutOffPeerBeforeItsTimeout(t *testing.T) {
 }
 
 func TestDrainedNodeThatKeepsRunningServesUntilItsPeerIsRepaired(t *testing.T) {
+	t.Parallel()
 	c, clients, owner, standby := startCallWithBlockedStandby(t, 5*time.Second)
 	drainNode(c, owner)
 	checkMediaHolds(t, c, 2*time.Minute, clients, standby)
@@ -63,6 +66,7 @@ func TestDrainedNodeThatKeepsRunningServesUntilItsPeerIsRepaired(t *testing.T) {
 }
 
 func TestDrainWaitsForPeerWhosePathsHaveNotFailedYet(t *testing.T) {
+	t.Parallel()
 	c, clients, owner, standby := startCallWithBlockedStandby(t, 800*time.Millisecond)
 	owner.Run(func() { owner.Node.Drain(func() {}) })
 	checkMediaHolds(t, c, 10*time.Second, clients, standby)
@@ -70,6 +74,7 @@ func TestDrainWaitsForPeerWhosePathsHaveNotFailedYet(t *testing.T) {
 
 // A stateful firewall keeps the flows of the peer's own call.
 func TestDrainWaitsForPeerThatOnlyItsOwnClientsReach(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 2, Seed: *clusterSeed})
 	clients := startPairs(c, "call-", 4)
 	waitForMedia(t, c, time.Second, clients)
@@ -84,6 +89,7 @@ func TestDrainWaitsForPeerThatOnlyItsOwnClientsReach(t *testing.T) {
 }
 
 func TestDrainedNodeKeepsItsRoomThroughAnOutageOfItsClients(t *testing.T) {
+	t.Parallel()
 	for _, duration := range []time.Duration{4 * time.Second, 7 * time.Second, 20 * time.Second} {
 		for _, precedesDrain := range []bool{false, true} {
 			t.Run(fmt.Sprintf("duration %s, precedesDrain %t", duration, precedesDrain), func(t *testing.T) {
@@ -107,6 +113,7 @@ func TestDrainedNodeKeepsItsRoomThroughAnOutageOfItsClients(t *testing.T) {
 }
 
 func TestDrainedNodeThatLosesItsMediaHandsOverToItsRepairedPeer(t *testing.T) {
+	t.Parallel()
 	c, clients, owner, standby := startCallWithBlockedStandby(t, 5*time.Second)
 	drainNode(c, owner)
 	owner.IsMediaBlocked = true
@@ -116,6 +123,7 @@ func TestDrainedNodeThatLosesItsMediaHandsOverToItsRepairedPeer(t *testing.T) {
 }
 
 func TestDrainedNodeHandsOverMembersWhoseMediaDoesNotReturn(t *testing.T) {
+	t.Parallel()
 	c, _, owner, standby := startCallWithBlockedStandby(t, 5*time.Second)
 	drainNode(c, owner)
 	owner.IsMediaBlocked = true

@@ -14,6 +14,7 @@ import (
 )
 
 func TestRollingDrainDropsNoSession(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := slices.Concat(c.StartRoom(room, 3), c.StartRoom("a", 3), c.StartRoom("b", 3), c.StartRoom("c", 3))
 	for _, node := range c.Nodes {
@@ -34,6 +35,7 @@ func TestRollingDrainDropsNoSession(t *testing.T) {
 }
 
 func TestDrainOfEveryNodeEndsPromptly(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	c.StartRoom(room, 2)
 	drainedCount := 0
@@ -44,6 +46,7 @@ func TestDrainOfEveryNodeEndsPromptly(t *testing.T) {
 }
 
 func TestDrainWaitsForSilentPeers(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 2})
 	clients := c.StartRoom(room, 2)
 	owner, standby := c.GetRoles(room)
@@ -60,6 +63,7 @@ func TestDrainWaitsForSilentPeers(t *testing.T) {
 
 // The pauses are too short for a takeover, and never end.
 func TestStarvedOwnerHandsItsRoomsOver(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 2)
 	owner, standby := c.GetRoles(room)
@@ -85,6 +89,7 @@ func waitForNodeRecordCount(c *cluster, expectedCount int) {
 }
 
 func TestDrainedNodeWithRoomRegistersAgainAfterWipe(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 1})
 	clients := startMixedRoom(c, 1)
 	drainNode(c, c.Nodes[0])
@@ -97,6 +102,7 @@ func TestDrainedNodeWithRoomRegistersAgainAfterWipe(t *testing.T) {
 }
 
 func TestDrainedNodeRegistersAgainWhenItGetsARoom(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 2})
 	clients := c.StartRoom(room, 2)
 	owner, standby := c.GetRoles(room)

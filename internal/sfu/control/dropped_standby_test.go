@@ -40,6 +40,7 @@ func checkRemovalIsTrue(t *testing.T, c *cluster, gateway *process, member *clie
 }
 
 func TestRandomPartitionConfirmsNoFalseRemovalAndHeals(t *testing.T) {
+	t.Parallel()
 	// A past finding: a client that has followed a standby answers the old owner's offer.
 	seeds := []uint64{764}
 	for seed := range *scheduleCount {
@@ -72,6 +73,7 @@ func TestRandomPartitionConfirmsNoFalseRemovalAndHeals(t *testing.T) {
 
 // The standbys are the majority of the nodes, and the owner has the store.
 func TestOwnerConfirmsNoRemovalWhileAMajorityServesARoomWithoutMedia(t *testing.T) {
+	t.Parallel()
 	for _, isReset := range []bool{false, true} {
 		for _, delay := range []time.Duration{0, 2 * time.Minute, 15 * time.Minute} {
 			c := controltest.New(t, controltest.Options{ZoneCount: 3})
@@ -92,6 +94,7 @@ func TestOwnerConfirmsNoRemovalWhileAMajorityServesARoomWithoutMedia(t *testing.
 }
 
 func TestRoomWithoutMediaKeepsItsMessagesWhileItsStandbyWaitsForTheStore(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 2, ZoneCount: 2})
 	clients := startMixedRoom(c, 0)
 	clients[1].IsOffline = true
@@ -108,6 +111,7 @@ func TestRoomWithoutMediaKeepsItsMessagesWhileItsStandbyWaitsForTheStore(t *test
 }
 
 func TestOwnerWithTheStoreTakesBackClientsThatReachItsGateways(t *testing.T) {
+	t.Parallel()
 	for _, hasMinorityGateway := range []bool{false, true} {
 		t.Run(fmt.Sprint("gateway in the minority ", hasMinorityGateway), func(t *testing.T) {
 			c := controltest.New(t, controltest.Options{NodeCount: 5})
@@ -139,6 +143,7 @@ func TestOwnerWithTheStoreTakesBackClientsThatReachItsGateways(t *testing.T) {
 }
 
 func TestCallReturnsToTheSideWithTheStoreAfterAFalseTakeover(t *testing.T) {
+	t.Parallel()
 	for _, partition := range ambiguousPartitions {
 		t.Run(fmt.Sprintf("%+v", partition), func(t *testing.T) {
 			c, clients, standby := partition.startPartition(t)
@@ -162,6 +167,7 @@ func TestCallReturnsToTheSideWithTheStoreAfterAFalseTakeover(t *testing.T) {
 }
 
 func TestOutagesOfClientsBesideAStandbysFailureCauseNoRejoin(t *testing.T) {
+	t.Parallel()
 	for duration := time.Second; duration < 12*time.Second; duration += time.Second {
 		c := controltest.New(t, controltest.Options{})
 		clients := c.StartRoom(room, 2)
@@ -175,6 +181,7 @@ func TestOutagesOfClientsBesideAStandbysFailureCauseNoRejoin(t *testing.T) {
 }
 
 func TestMemberWhoVanishesBesideASilentGatewayIsRemoved(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := startMixedRoom(c, 1)
 	moveToGateway(c, clients[:2], c.Gateways[0])
@@ -191,6 +198,7 @@ func TestMemberWhoVanishesBesideASilentGatewayIsRemoved(t *testing.T) {
 
 // Both sides reach the store, and each finds the other's connections closed.
 func TestResetsCauseNoClaimFromAnOwnerThatHasJustTakenOver(t *testing.T) {
+	t.Parallel()
 	for delay := time.Duration(0); delay < 200*time.Millisecond; delay += 25 * time.Millisecond {
 		c := controltest.New(t, controltest.Options{NodeCount: 2})
 		clients := c.StartRoom(room, 4)
@@ -208,6 +216,7 @@ func TestResetsCauseNoClaimFromAnOwnerThatHasJustTakenOver(t *testing.T) {
 }
 
 func TestLastZoneTakesOverOnceClientsResumeThere(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		c := controltest.New(t, controltest.Options{NodeCount: 9, ZoneCount: 3, GatewayCount: 3, Seed: seed})
 		clients := c.StartRoom(room, 2)

@@ -8,6 +8,7 @@ import (
 )
 
 func TestSuccessorOfADroppedHolderConfirmsNoResumeWithoutAMajority(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []string{"drain", "restart"} {
 		t.Run(fault, func(t *testing.T) {
 			c := controltest.New(t, controltest.Options{NodeCount: 6, ZoneCount: 3, GatewayCount: 3})

@@ -10,6 +10,7 @@ import (
 )
 
 func TestEndIsConfirmedIfTheOnlyLostGatewayExitedLongBeforeTheStandbys(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct{ mediaCount, killedCount int }{{2, 1}, {0, 2}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			c := controltest.New(t, controltest.Options{NodeCount: 9, ZoneCount: 3, GatewayCount: 3})
@@ -26,6 +27,7 @@ func TestEndIsConfirmedIfTheOnlyLostGatewayExitedLongBeforeTheStandbys(t *testin
 }
 
 func TestRemovalOfALaterMemberIsConfirmedDespiteALostMajority(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 9, ZoneCount: 3, GatewayCount: 3})
 	earlier := startMixedRoom(c, 0)[0]
 	for _, p := range append(c.ListStandbys(room), c.Gateways[0]) {
@@ -37,6 +39,7 @@ func TestRemovalOfALaterMemberIsConfirmedDespiteALostMajority(t *testing.T) {
 }
 
 func TestNodeThatWasLostEarlierDoesNotCauseASuspension(t *testing.T) {
+	t.Parallel()
 	for _, isDrain := range []bool{false, true} {
 		c, clients, owner := startAudioCall(t, controltest.Options{})
 		standbys := c.ListStandbys(room)
@@ -56,6 +59,7 @@ func TestNodeThatWasLostEarlierDoesNotCauseASuspension(t *testing.T) {
 }
 
 func TestCallFailsOverWithoutTheStoreAndTheGateways(t *testing.T) {
+	t.Parallel()
 	for _, nodeCount := range []int{2, 3} {
 		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) {
 			c, clients, owner := startAudioCall(t, controltest.Options{NodeCount: nodeCount})
@@ -80,6 +84,7 @@ func TestCallFailsOverWithoutTheStoreAndTheGateways(t *testing.T) {
 }
 
 func TestEndIsPendingBesideADroppedHolderWhoseGatewayWasResetEarlier(t *testing.T) {
+	t.Parallel()
 	c, clients, _ := startAudioCall(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
 	_, standby := c.GetRoles(room)
 	c.Gateways[0].RefusedPeers = slices.DeleteFunc(slices.Clone(c.Nodes), func(node *process) bool { return node == standby })
@@ -91,14 +96,17 @@ func TestEndIsPendingBesideADroppedHolderWhoseGatewayWasResetEarlier(t *testing.
 }
 
 func TestEndIsPendingBesideADroppedHolderWhoseGatewaySeemedToExitEarlier(t *testing.T) {
+	t.Parallel()
 	checkEndAfterGatewayReset(t, 6*time.Second)
 }
 
 func TestEndIsPendingBesideADroppedHolderWhoseGatewaySeemedToExitLongAgo(t *testing.T) {
+	t.Parallel()
 	checkEndAfterGatewayReset(t, 11*time.Minute)
 }
 
 func TestRemovalIsPendingBesideAMajorityWhoseGatewaySeemedToExitEarlier(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
 	member := startDataClient(c, c.Gateways[1])
 	startDataClient(c, c.Gateways[1])
@@ -154,6 +162,7 @@ func startRoomAfterHostLoss(t *testing.T, nodeCount, mediaCount int) (c *cluster
 }
 
 func TestRequestsAreConfirmedAfterAHolderHasReturnedBesideAnEarlierLostHost(t *testing.T) {
+	t.Parallel()
 	for _, nodeCount := range []int{3, 6} {
 		for _, mediaCount := range []int{0, 2} {
 			for rank := range 2 {
@@ -233,22 +242,26 @@ func checkRemovalBesideDroppedHolder(t *testing.T, c *cluster, first *process, m
 }
 
 func TestRemovalIsPendingWhileAnEarlierLostStandbyStaysCutOff(t *testing.T) {
+	t.Parallel()
 	checkRemovalAfterPartialHealing(t, func(_ *cluster, _, second *process) *process { return second })
 }
 
 func TestLossOfAStandbyWithoutAMajorityKeepsTheEarlierDroppedHolder(t *testing.T) {
+	t.Parallel()
 	checkRemovalAfterPartialHealing(t, func(c *cluster, first, _ *process) *process {
 		return slices.DeleteFunc(c.ListStandbys(room), func(node *process) bool { return node.Zone != first.Zone || node == first })[0]
 	})
 }
 
 func TestDroppedHolderWhoseMajorityHasReturnedOutlastsTheOwner(t *testing.T) {
+	t.Parallel()
 	checkRemovalAfterPartialHealing(t, func(c *cluster, first, _ *process) *process {
 		return slices.DeleteFunc(c.ListOwners(room), func(owner *process) bool { return owner == first })[0]
 	})
 }
 
 func TestSuccessorAwaitsADroppedHolderAfterAnotherStandbyHasFailed(t *testing.T) {
+	t.Parallel()
 	c, member, owner, first, _ := startPartiallyHealedRoom(t)
 	restartNodeAfter(c, c.ListStandbys(room)[0], 2*time.Second)
 	restartNodeAfter(c, owner, 6*time.Second)
@@ -256,6 +269,7 @@ func TestSuccessorAwaitsADroppedHolderAfterAnotherStandbyHasFailed(t *testing.T)
 }
 
 func TestSuccessorWithAnEarlierWallClockAwaitsTheReplacedStandby(t *testing.T) {
+	t.Parallel()
 	c, member, owner, first, _ := startPartiallyHealedRoom(t)
 	for _, standby := range c.ListStandbys(room) {
 		standby.StepClock(-time.Minute)
@@ -265,12 +279,14 @@ func TestSuccessorWithAnEarlierWallClockAwaitsTheReplacedStandby(t *testing.T) {
 }
 
 func TestDroppedHolderWhoseMajorityHasReturnedOutlastsAPromptRestartOfTheOwner(t *testing.T) {
+	t.Parallel()
 	c, member, owner, first, _ := startPartiallyHealedRoom(t)
 	restartNodeAfter(c, owner, 0)
 	checkRemovalBesideDroppedHolder(t, c, first, member)
 }
 
 func TestUnregisteredDroppedHolderWhoseMajorityHasReturnedOutlastsTheOwner(t *testing.T) {
+	t.Parallel()
 	c, member, owner, first, _ := startPartiallyHealedRoom(t)
 	c.Loop.RunFor(85 * time.Second)
 	restartNodeAfter(c, owner, 6*time.Second)
@@ -278,6 +294,7 @@ func TestUnregisteredDroppedHolderWhoseMajorityHasReturnedOutlastsTheOwner(t *te
 }
 
 func TestDroppedHolderWhoseMajorityHasReturnedConfirmsNoResume(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct{ delay, downtime time.Duration }{{0, 0}, {85 * time.Second, 6 * time.Second}} {
 		t.Run(fmt.Sprintf("delay %s, downtime %s", test.delay, test.downtime), func(t *testing.T) {
 			c, member, owner, _, _ := startPartiallyHealedRoom(t)
@@ -298,6 +315,7 @@ func TestDroppedHolderWhoseMajorityHasReturnedConfirmsNoResume(t *testing.T) {
 }
 
 func TestRemovalIsPendingAtASuccessorThatSeesNoLostMajority(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 24, ZoneCount: 3, GatewayCount: 3})
 	clients := startMixedRoom(c, 0)
 	moveToGateway(c, clients, c.Gateways[1])
@@ -314,6 +332,7 @@ func TestRemovalIsPendingAtASuccessorThatSeesNoLostMajority(t *testing.T) {
 }
 
 func TestUnclaimedOwnerServesARoomWithoutMediaWithAMajorityOrTheStore(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
 	clients := startMixedRoom(c, 0)
 	moveToGateway(c, clients, c.Gateways[1])
@@ -344,6 +363,7 @@ func TestUnclaimedOwnerServesARoomWithoutMediaWithAMajorityOrTheStore(t *testing
 }
 
 func TestEndIsConfirmedBesideANodeThatWasLostDuringTheMeetingWithoutAReplica(t *testing.T) {
+	t.Parallel()
 	for rank := range 2 {
 		c := controltest.New(t, controltest.Options{NodeCount: 6, ZoneCount: 3, GatewayCount: 3})
 		member := startDataClient(c, c.Gateways[1])
@@ -358,6 +378,7 @@ func TestEndIsConfirmedBesideANodeThatWasLostDuringTheMeetingWithoutAReplica(t *
 }
 
 func TestEndIsConfirmedAfterOneOfTwoCrashedHostsHasReturned(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 6, ZoneCount: 3, GatewayCount: 3})
 	member := startDataClient(c, c.Gateways[1])
 	c.Loop.RunFor(3 * time.Second)
@@ -371,6 +392,7 @@ func TestEndIsConfirmedAfterOneOfTwoCrashedHostsHasReturned(t *testing.T) {
 }
 
 func TestRemovalIsPendingBesideAMajorityThatAnEarlierOwnerHasLost(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 9, ZoneCount: 3, GatewayCount: 3})
 	clients := startMixedRoom(c, 0)
 	moveToGateway(c, clients, c.Gateways[1])
@@ -389,6 +411,7 @@ func TestRemovalIsPendingBesideAMajorityThatAnEarlierOwnerHasLost(t *testing.T) 
 }
 
 func TestEndOfALaterMeetingIsPendingUntilTheStandbyOfVanishedMembersIsRetired(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 9, ZoneCount: 3, GatewayCount: 3})
 	clients := startMixedRoom(c, 0)
 	moveToGateway(c, clients, c.Gateways[1])

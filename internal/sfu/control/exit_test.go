@@ -23,6 +23,7 @@ func stopNodes(c *cluster, nodes ...*process) {
 }
 
 func TestRequestsAreConfirmedAfterAScaleDownToOneHost(t *testing.T) {
+	t.Parallel()
 	// The ranks select from the owner, the first standby and the second. Those of one step are stopped together.
 	for _, steps := range [][][]int{{{0}}, {{1}}, {{0, 1}}, {{0, 2}}, {{1, 2}}, {{0}, {1}}, {{1}, {0}}, {{2}, {1}}} {
 		for _, mediaCount := range []int{0, 3} {
@@ -55,6 +56,7 @@ func TestRequestsAreConfirmedAfterAScaleDownToOneHost(t *testing.T) {
 }
 
 func TestResumesContinueInAStoreOutageLongAfterAScaleDown(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 3, ZoneCount: 1, GatewayCount: 2})
 	clients := startMixedRoom(c, 0)
 	c.Gateways[0].Kill()
@@ -68,6 +70,7 @@ func TestResumesContinueInAStoreOutageLongAfterAScaleDown(t *testing.T) {
 }
 
 func TestAnnouncedExitDoesNotApplyToTheNextProcessAtItsAddress(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 3, ZoneCount: 3, GatewayCount: 3})
 	for _, node := range c.Nodes {
 		stopNodes(c, node)

@@ -21,6 +21,7 @@ func startRoomWithCutOffStandby(t *testing.T) (c *cluster, clients []*client, ow
 
 // The store answers first, while the connections between the nodes are in backoff.
 func TestExpiredGrantTakesNoRoomFromALiveOwnerWhenAPartitionHeals(t *testing.T) {
+	t.Parallel()
 	for _, hasWitness := range []bool{false, true} {
 		t.Run(fmt.Sprint("witness ", hasWitness), func(t *testing.T) {
 			c, _, _, standby := startRoomWithCutOffStandby(t)
@@ -39,6 +40,7 @@ func TestExpiredGrantTakesNoRoomFromALiveOwnerWhenAPartitionHeals(t *testing.T) 
 }
 
 func TestExpiredGrantThatLacksARemovalTakesNoRoomAndConfirmsNoResume(t *testing.T) {
+	t.Parallel()
 	c, clients, owner, standby := startRoomWithCutOffStandby(t)
 	c.Loop.RunFor(5 * time.Second)
 	removeMember(t, c, c.Gateways[1], clients[0].Claims.Identity)
@@ -52,6 +54,7 @@ func TestExpiredGrantThatLacksARemovalTakesNoRoomAndConfirmsNoResume(t *testing.
 }
 
 func TestFencedStandbyThatReadsItsBacklogAndTakesOverLosesNoMessage(t *testing.T) {
+	t.Parallel()
 	c, clients, owner, standby := startRoomWithCutOffStandby(t)
 	expected := sendNumberedData(c, clients[0], "first", 1, 6*time.Second)
 	// The standby receives what the owner has sent, and its own messages are still delayed.

@@ -8,6 +8,7 @@ import (
 )
 
 func TestEndIsConfirmedIfAGatewayExitsBetweenTwoNodeCrashes(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 9, ZoneCount: 3, GatewayCount: 3})
 	member := startMixedRoom(c, 0)[0]
 	owner, standby := c.GetRoles(room)
@@ -19,6 +20,7 @@ func TestEndIsConfirmedIfAGatewayExitsBetweenTwoNodeCrashes(t *testing.T) {
 }
 
 func TestEndIsConfirmedIfAGatewayStartsJustAfterAStandbyCrash(t *testing.T) {
+	t.Parallel()
 	c, clients, _ := startAudioCall(t, controltest.Options{NodeCount: 4, ZoneCount: 3, GatewayCount: 3})
 	c.Gateways[0].Kill()
 	c.Gateways[2].Kill()

@@ -11,6 +11,7 @@ import (
 )
 
 func TestJoinAfterAnUnconfirmedEndDoesNotConfirmItsRepetition(t *testing.T) {
+	t.Parallel()
 	for name, startMeeting := range map[string]func(*testing.T) (*cluster, []*client){
 		"vanished members": func(t *testing.T) (*cluster, []*client) { return crashHostBesideOfflineMembers(t, 2) },
 		"cut-off owner": func(t *testing.T) (*cluster, []*client) {
@@ -53,6 +54,7 @@ func TestJoinAfterAnUnconfirmedEndDoesNotConfirmItsRepetition(t *testing.T) {
 }
 
 func TestJoinAfterTheTimeoutOfHiddenMembersDoesNotConfirmAnEnd(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
 	clients := c.StartRoom(room, 2)
 	owner := cutOffOwner(c, clients, true, time.Minute)
@@ -64,6 +66,7 @@ func TestJoinAfterTheTimeoutOfHiddenMembersDoesNotConfirmAnEnd(t *testing.T) {
 }
 
 func TestRemovalIsConfirmedAfterAHostCrashIfTheOnlySenderStays(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
 	clients := startMixedRoom(c, 1)
 	moveToGateway(c, clients, c.Gateways[1])
@@ -74,6 +77,7 @@ func TestRemovalIsConfirmedAfterAHostCrashIfTheOnlySenderStays(t *testing.T) {
 }
 
 func TestConfirmedEndStaysConfirmedAfterAHostCrash(t *testing.T) {
+	t.Parallel()
 	c, clients, _ := startAudioCall(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
 	checkOperationCode(t, c, "end", clients[0], "")
 	killStandbyAndGateway(c)
@@ -82,6 +86,7 @@ func TestConfirmedEndStaysConfirmedAfterAHostCrash(t *testing.T) {
 }
 
 func TestEndIsConfirmedIfTheMembersWithoutMediaHaveAskedToRejoin(t *testing.T) {
+	t.Parallel()
 	for _, losesGateway := range []bool{false, true} {
 		c, clients, owner := startAudioCall(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
 		moveToGateway(c, clients, c.Gateways[1])
@@ -98,6 +103,7 @@ func TestEndIsConfirmedIfTheMembersWithoutMediaHaveAskedToRejoin(t *testing.T) {
 }
 
 func TestEndIsPendingBesideAnOwnerWhoseGatewaySeemedToExitEarlier(t *testing.T) {
+	t.Parallel()
 	c, clients, owner := startAudioCall(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
 	moveToGateway(c, clients[2:], c.Gateways[1])
 	resetAndRefusePeers(c.Gateways[0], c.ListStandbys(room))
@@ -120,6 +126,7 @@ func cutOffOwnerWithoutGateway(t *testing.T, isReset bool) (c *cluster, hidden [
 }
 
 func TestRecordOfADroppedHolderWithoutAGatewayLastsUntilItAnswers(t *testing.T) {
+	t.Parallel()
 	c, hidden, owner := cutOffOwnerWithoutGateway(t, false)
 	checkOperationCode(t, c, "end", hidden[0], controltest.CodePending)
 	for _, p := range slices.Concat(c.Nodes, c.Gateways) {
@@ -137,11 +144,13 @@ func TestRecordOfADroppedHolderWithoutAGatewayLastsUntilItAnswers(t *testing.T) 
 }
 
 func TestRemovalIsPendingWhileAResetOwnerWithoutAGatewayServesTheMember(t *testing.T) {
+	t.Parallel()
 	c, hidden, _ := cutOffOwnerWithoutGateway(t, true)
 	checkOperationCode(t, c, "remove", hidden[0], controltest.CodePending)
 }
 
 func TestRemovalIsPendingIfAProxyClosesTheConnectionsOfAnOwnerWithoutAGateway(t *testing.T) {
+	t.Parallel()
 	c, clients, owner := startAudioCall(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
 	clients[0].IsSignallingBlocked, clients[1].IsSignallingBlocked = true, true
 	cutOffWithoutGateway(c, []*process{owner}, clients[:2], true)
@@ -154,6 +163,7 @@ func TestRemovalIsPendingIfAProxyClosesTheConnectionsOfAnOwnerWithoutAGateway(t 
 }
 
 func TestRemovalIsPendingIfTheOwnerRestartsAtTheStartOfAPartition(t *testing.T) {
+	t.Parallel()
 	c, clients, owner := startAudioCall(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
 	moveToGateway(c, clients, c.Gateways[0])
 	side := append(c.ListStandbys(room), c.Gateways[0])
@@ -188,6 +198,7 @@ func checkEndAfterOwnerRestart(t *testing.T, test holderLossCase, delay time.Dur
 }
 
 func TestEndIsPendingIfTheOwnerRestartsInTheFirstSecondOfAPartition(t *testing.T) {
+	t.Parallel()
 	for _, test := range []holderLossCase{
 		{nodeCount: 3, losesGateway: true}, {nodeCount: 3, losesGateway: true, isSilent: true},
 		{nodeCount: 6, losesGateway: true, isSilent: true}, {nodeCount: 6}, {nodeCount: 6, isSilent: true},
@@ -199,6 +210,7 @@ func TestEndIsPendingIfTheOwnerRestartsInTheFirstSecondOfAPartition(t *testing.T
 }
 
 func TestEndIsPendingIfANewNodeClaimsTheRoomInAPartitionWithoutAGateway(t *testing.T) {
+	t.Parallel()
 	checkEndAfterOwnerRestart(t, holderLossCase{nodeCount: 3}, 0)
 }
 
@@ -239,6 +251,7 @@ func killStandbysAndClients(_ *cluster, standbys []*process, clients []*client) 
 }
 
 func TestEndIsPendingAtANewNodeWhetherTheHoldersHaveExitedOrAreCutOff(t *testing.T) {
+	t.Parallel()
 	for _, downtime := range []time.Duration{0, 300 * time.Millisecond} {
 		checkEndAfterAllHoldersAreLost(t, 3, downtime, resetStandbys)
 		checkEndAfterAllHoldersAreLost(t, 3, downtime, killStandbysAndClients)
@@ -246,6 +259,7 @@ func TestEndIsPendingAtANewNodeWhetherTheHoldersHaveExitedOrAreCutOff(t *testing
 }
 
 func TestEndAwaitsRetirementAtANewNodeAfterTheHoldersHaveCrashedWithResets(t *testing.T) {
+	t.Parallel()
 	checkEndAfterAllHoldersAreLost(t, 3, 0, func(c *cluster, standbys []*process, clients []*client) {
 		for _, standby := range standbys {
 			standby.RefusedPeers = c.Gateways
@@ -256,14 +270,17 @@ func TestEndAwaitsRetirementAtANewNodeAfterTheHoldersHaveCrashedWithResets(t *te
 }
 
 func TestEndIsPendingAfterAPartitionHasLeftTheGatewaysWithoutANode(t *testing.T) {
+	t.Parallel()
 	checkEndAfterAllHoldersAreLost(t, 3, 1500*time.Millisecond, resetStandbys)
 }
 
 func TestEndAwaitsRetirementAtANodeThatDidNotWatchTheExitedHolders(t *testing.T) {
+	t.Parallel()
 	checkEndAfterAllHoldersAreLost(t, 24, 0, killStandbysAndClients)
 }
 
 func TestEndIsPendingAfterMembersHaveQuitBeforeTheirNodesFailedSilently(t *testing.T) {
+	t.Parallel()
 	for _, lostCount := range []int{1, 3} {
 		c, clients, owner := startAudioCall(t, controltest.Options{NodeCount: 6, ZoneCount: 3, GatewayCount: 3})
 		holders := append([]*process{owner}, c.ListStandbys(room)...)
@@ -280,6 +297,7 @@ func TestEndIsPendingAfterMembersHaveQuitBeforeTheirNodesFailedSilently(t *testi
 }
 
 func TestEndAfterEveryNodeHasCrashedIsConfirmedByTheClientsOrARetirement(t *testing.T) {
+	t.Parallel()
 	for _, losesGateway := range []bool{false, true} {
 		c, clients, owner := startAudioCall(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
 		for _, node := range c.Nodes {
@@ -310,18 +328,22 @@ func checkEndAfterMembersVanish(t *testing.T, fault func(*process)) {
 }
 
 func TestEndAwaitsRetirementAfterSeveralMembersHaveVanishedAtTheOwnersExit(t *testing.T) {
+	t.Parallel()
 	checkEndAfterMembersVanish(t, (*process).Kill)
 }
 
 func TestEndAwaitsRetirementAfterSeveralMembersHaveVanishedWithASilentOwner(t *testing.T) {
+	t.Parallel()
 	checkEndAfterMembersVanish(t, func(owner *process) { owner.SetPaused(true) })
 }
 
 func TestRemovalIsPendingAfterAPartitionHasLeftTheRoomWithoutAnOwner(t *testing.T) {
+	t.Parallel()
 	checkRemovalAfterLateClaim(t, 6*time.Second)
 }
 
 func TestRemovalIsPendingAfterAPromptClaimInAPartitionWithoutAGateway(t *testing.T) {
+	t.Parallel()
 	checkRemovalAfterLateClaim(t, 0)
 }
 
@@ -367,6 +389,7 @@ func checkEndAtReplacementNodes(t *testing.T, fault func(*cluster)) (owner *proc
 }
 
 func TestEndIsPendingAtNewNodesIfAProxyHasCutOffTheOldOnesWithAGateway(t *testing.T) {
+	t.Parallel()
 	owner, hidden := checkEndAtReplacementNodes(t, func(c *cluster) {
 		side := append(slices.Clone(c.Nodes), c.Gateways[0])
 		cutOff(c, side, true)
@@ -379,6 +402,7 @@ func TestEndIsPendingAtNewNodesIfAProxyHasCutOffTheOldOnesWithAGateway(t *testin
 }
 
 func TestEndAwaitsRetirementAtNewNodesAfterTheOldOnesAndAGatewayHaveExited(t *testing.T) {
+	t.Parallel()
 	checkEndAtReplacementNodes(t, func(c *cluster) {
 		for _, node := range c.Nodes {
 			node.Kill()

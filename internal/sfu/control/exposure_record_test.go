@@ -27,6 +27,7 @@ func checkHasSession(t *testing.T, node *process, member *client, expected bool)
 }
 
 func TestRemovalIsPendingAtTheNextOwnerWhileADroppedHolderServesTheMember(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		operation                string
 		nodeCount                int
@@ -76,6 +77,7 @@ func TestRemovalIsPendingAtTheNextOwnerWhileADroppedHolderServesTheMember(t *tes
 }
 
 func TestDrainingOwnerConfirmsNoEndBeforeItNoticesALostStandby(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
 	clients := c.StartRoom(room, 3)
 	moveToGateway(c, clients, c.Gateways[0])
@@ -85,6 +87,7 @@ func TestDrainingOwnerConfirmsNoEndBeforeItNoticesALostStandby(t *testing.T) {
 }
 
 func TestRepeatedEndIsPendingThroughALongPartition(t *testing.T) {
+	t.Parallel()
 	for _, interval := range []time.Duration{4 * time.Minute, 24 * time.Minute} {
 		t.Run(interval.String(), func(t *testing.T) {
 			c, clients, _, dropped := startCallWithDroppedHolder(t, 6)
@@ -114,6 +117,7 @@ func advanceWallClocks(c *cluster, step time.Duration) {
 }
 
 func TestRepeatedEndIsNotFoundOnceTheDroppedHolderOrItsGatewayHasRestarted(t *testing.T) {
+	t.Parallel()
 	for _, isGateway := range []bool{false, true} {
 		t.Run(fmt.Sprint("gateway ", isGateway), func(t *testing.T) {
 			c, member, dropped := endCallAndRestartOwner(t)
@@ -133,6 +137,7 @@ func TestRepeatedEndIsNotFoundOnceTheDroppedHolderOrItsGatewayHasRestarted(t *te
 }
 
 func TestRemovalOfALaterMemberIsConfirmedDespiteARecordedDroppedHolder(t *testing.T) {
+	t.Parallel()
 	c, _, _ := endCallAndRestartOwner(t)
 	newcomer := c.NewClient(room)
 	newcomer.OnlyGateway = c.Gateways[1]
@@ -153,6 +158,7 @@ func skipDay(c *cluster, dropped *process) {
 }
 
 func TestRecordOfAStandbyThatHasCrashedLastsUntilItsRetirement(t *testing.T) {
+	t.Parallel()
 	c, member, dropped := endCallAndRestartOwner(t)
 	dropped.Kill()
 	c.Gateways[0].Kill()
@@ -161,6 +167,7 @@ func TestRecordOfAStandbyThatHasCrashedLastsUntilItsRetirement(t *testing.T) {
 }
 
 func TestRepeatedEndIsPendingAfterADayOfPartition(t *testing.T) {
+	t.Parallel()
 	c, member, dropped := endCallAndRestartOwner(t)
 	skipDay(c, dropped)
 	checkOperationCode(t, c, "end", member, controltest.CodePending)
@@ -185,6 +192,7 @@ func cutOffOwner(c *cluster, hiddenClients []*client, isReset bool, delay time.D
 }
 
 func TestRemovalIsPendingWhileThePreviousOwnerServesTheMember(t *testing.T) {
+	t.Parallel()
 	for _, isReset := range []bool{false, true} {
 		// After a minute the hidden members have timed out.
 		for _, delay := range []time.Duration{0, 10 * time.Second, time.Minute} {
@@ -210,6 +218,7 @@ func TestRemovalIsPendingWhileThePreviousOwnerServesTheMember(t *testing.T) {
 }
 
 func TestEndIsConfirmedOnceEveryClientHasLeftACrashedHost(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{0, time.Second, 10 * time.Second} {
 		c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
 		clients := startMixedRoom(c, 2)
@@ -222,6 +231,7 @@ func TestEndIsConfirmedOnceEveryClientHasLeftACrashedHost(t *testing.T) {
 }
 
 func TestRepeatedRemovalIsPendingAfterTheOwnerHasTakenTheOthersBack(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
 	clients := c.StartRoom(room, 4)
 	moveToGateway(c, clients[:1], c.Gateways[0])
@@ -237,6 +247,7 @@ func TestRepeatedRemovalIsPendingAfterTheOwnerHasTakenTheOthersBack(t *testing.T
 
 // The next owner takes the media, and the client's signalling stays with the standby beyond the partition.
 func TestEndIsPendingWhileAClientCanReturnToADroppedHolder(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 6, ZoneCount: 3, GatewayCount: 3})
 	clients := c.StartRoom(room, 3)
 	moveToGateway(c, clients, c.Gateways[0])
@@ -263,12 +274,14 @@ func crashHostBesideOfflineMembers(t *testing.T, offlineCount int) (c *cluster, 
 }
 
 func TestEndIsConfirmedOnceTheOnlyMissingMemberHasTimedOut(t *testing.T) {
+	t.Parallel()
 	c, clients := crashHostBesideOfflineMembers(t, 1)
 	c.Loop.RunFor(35 * time.Second)
 	checkOperationCode(t, c, "end", clients[0], "")
 }
 
 func TestRecordedDroppedHolderConcernsOnlyItsMembersIdentities(t *testing.T) {
+	t.Parallel()
 	c, clients := crashHostBesideOfflineMembers(t, 2)
 	c.Loop.RunFor(11 * time.Minute)
 	// This write removes the leaves of the missing members from the log.
@@ -278,12 +291,14 @@ func TestRecordedDroppedHolderConcernsOnlyItsMembersIdentities(t *testing.T) {
 }
 
 func TestEndAwaitsRetirementAfterSeveralMembersHaveVanishedWithAHost(t *testing.T) {
+	t.Parallel()
 	c, clients := crashHostBesideOfflineMembers(t, 2)
 	c.Loop.RunFor(time.Minute)
 	checkEndIsPendingUntilRetirement(t, c, clients[0])
 }
 
 func TestRemovalIsPendingAfterTheNewOwnerHasDrainedAtOnce(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 6, ZoneCount: 3, GatewayCount: 3})
 	clients := c.StartRoom(room, 3)
 	moveToGateway(c, clients[2:], c.Gateways[1])
@@ -296,6 +311,7 @@ func TestRemovalIsPendingAfterTheNewOwnerHasDrainedAtOnce(t *testing.T) {
 }
 
 func TestRemovalIsPendingWhileAnOwnerWithoutAGatewayServesTheMember(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
 	clients := c.StartRoom(room, 3)
 	moveToGateway(c, clients, c.Gateways[1])
@@ -320,6 +336,7 @@ func joinAgain(t *testing.T, c *cluster, member *client) {
 }
 
 func TestEndIsConfirmedAfterTheOnlyMissingMemberHasJoinedAgain(t *testing.T) {
+	t.Parallel()
 	c, clients := crashHostBesideOfflineMembers(t, 1)
 	joinAgain(t, c, clients[0])
 	c.Loop.RunFor(30 * time.Second)
@@ -327,6 +344,7 @@ func TestEndIsConfirmedAfterTheOnlyMissingMemberHasJoinedAgain(t *testing.T) {
 }
 
 func TestRemovalIsPendingWhileThePreviousOwnerServesAReplacedMember(t *testing.T) {
+	t.Parallel()
 	for _, replacedCount := range []int{1, 2} {
 		t.Run(fmt.Sprint(replacedCount, " replaced"), func(t *testing.T) {
 			c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
@@ -348,6 +366,7 @@ func TestRemovalIsPendingWhileThePreviousOwnerServesAReplacedMember(t *testing.T
 }
 
 func TestEndAwaitsRetirementAfterSeveralMissingMembersHaveJoinedAgain(t *testing.T) {
+	t.Parallel()
 	c, clients := crashHostBesideOfflineMembers(t, 2)
 	for _, member := range clients[:2] {
 		joinAgain(t, c, member)
@@ -356,6 +375,7 @@ func TestEndAwaitsRetirementAfterSeveralMissingMembersHaveJoinedAgain(t *testing
 }
 
 func TestMembersThatWereReplacedBeforeACrashAreNotRecorded(t *testing.T) {
+	t.Parallel()
 	for _, ownerDelay := range []time.Duration{0, 500 * time.Millisecond} {
 		for _, killedGatewayCount := range []int{0, 1} {
 			t.Run(fmt.Sprintf("owner delay %s, %d gateways killed", ownerDelay, killedGatewayCount), func(t *testing.T) {
@@ -401,11 +421,13 @@ func checkRemovalOfReplacedMember(t *testing.T, nodeCount int, ownerDelay time.D
 }
 
 func TestRemovalIsPendingAtTheNextOwnerWhileAStandbyServesAReplacedMember(t *testing.T) {
+	t.Parallel()
 	checkRemovalOfReplacedMember(t, 3, 0)
 	checkRemovalOfReplacedMember(t, 6, 0)
 }
 
 func TestRemovalIsPendingWhileAStandbyServesOnlyReplacedMembers(t *testing.T) {
+	t.Parallel()
 	checkRemovalOfReplacedMember(t, 3, 1300*time.Millisecond)
 	checkRemovalOfReplacedMember(t, 3, 3*time.Second)
 	checkRemovalOfReplacedMember(t, 6, 1300*time.Millisecond)

@@ -9,6 +9,7 @@ import (
 )
 
 func TestRoomLeavesNodeWhoseMediaPortIsFirewalled(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	startMember(c, room, 0)
 	c.Loop.RunFor(time.Second)
@@ -29,6 +30,7 @@ func startRoomWithBlockedNewcomer(t *testing.T) (c *cluster, clients []*client, 
 }
 
 func TestRoomMovesWithoutGapForNewcomerThatCannotReachItsOwner(t *testing.T) {
+	t.Parallel()
 	c, clients, owner := startRoomWithBlockedNewcomer(t)
 	clients[3].RequestRejoin()
 	c.WaitUntil(3*time.Second, "the newcomer has media", func() bool {
@@ -42,6 +44,7 @@ func TestRoomMovesWithoutGapForNewcomerThatCannotReachItsOwner(t *testing.T) {
 }
 
 func TestRoomStaysIfItsMoveForOneClientWouldCutOffAnother(t *testing.T) {
+	t.Parallel()
 	c, clients, owner := startRoomWithBlockedNewcomer(t)
 	for _, node := range c.Nodes {
 		if node != owner {
@@ -56,6 +59,7 @@ func TestRoomStaysIfItsMoveForOneClientWouldCutOffAnother(t *testing.T) {
 }
 
 func TestRoomMovesForClientThatReachesOnlyItsSecondStandby(t *testing.T) {
+	t.Parallel()
 	expectedfailure.Mark(t, "a move goes to the first standby, which is not replaced for one client")
 	c, clients, owner := startRoomWithBlockedNewcomer(t)
 	_, first := c.GetRoles(room)
@@ -65,6 +69,7 @@ func TestRoomMovesForClientThatReachesOnlyItsSecondStandby(t *testing.T) {
 }
 
 func TestRoomMovesForOneClientOnlyWhileTheStoreIsUp(t *testing.T) {
+	t.Parallel()
 	c, clients, owner := startRoomWithBlockedNewcomer(t)
 	c.IsStoreDown = true
 	for range 4 {

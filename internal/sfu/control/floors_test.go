@@ -37,6 +37,7 @@ func TestRoomDeletedAfterRestorationCountsAsDeleted(t *testing.T) {
 }
 
 func TestResumeInRestoredRoomNeedsNoStore(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	member := c.StartRoom(room, 1)[0]
 	var file bytes.Buffer
@@ -56,6 +57,7 @@ func TestResumeInRestoredRoomNeedsNoStore(t *testing.T) {
 }
 
 func TestNewcomerToRolledBackRoomRepeatsNoMemberID(t *testing.T) {
+	t.Parallel()
 	for _, isEmpty := range []bool{false, true} {
 		t.Run(fmt.Sprintf("empty %t", isEmpty), func(t *testing.T) {
 			t.Parallel()

@@ -9,6 +9,7 @@ import (
 )
 
 func TestOvertakenAttemptIsDiscardedAfterAllHoldersHaveCrashed(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	member := c.NewClient(room)
 	member.Join.Attempt = 1
@@ -35,6 +36,7 @@ func TestOvertakenAttemptIsDiscardedAfterAllHoldersHaveCrashed(t *testing.T) {
 }
 
 func TestJoinThatCommittedAsAllHoldersCrashedIsNotStale(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	c.StartRoom(room, 1)
 	c.AreStoreRepliesLost = true

@@ -61,6 +61,7 @@ func checkLeaveReason(t *testing.T, member *client, expected protocol.LeaveReaso
 }
 
 func TestRoomWaitsForItsUnreachableNodes(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		name                                  string
 		isRefusal, isRollback, restartsOthers bool
@@ -112,6 +113,7 @@ func TestRoomWaitsForItsUnreachableNodes(t *testing.T) {
 }
 
 func TestMembersLearnThatNoCopyIsLeft(t *testing.T) {
+	t.Parallel()
 	for _, restartsHolders := range []bool{false, true} {
 		t.Run(fmt.Sprintf("nodes restart %t", restartsHolders), func(t *testing.T) {
 			t.Parallel()
@@ -194,6 +196,7 @@ func readGenerationStatus(t *testing.T, c *cluster) (status gateway.GenerationSt
 }
 
 func TestGenerationIgnoresTheClocksOfNodes(t *testing.T) {
+	t.Parallel()
 	for _, skew := range []time.Duration{-15 * time.Minute, 15 * time.Minute} {
 		t.Run(skew.String(), func(t *testing.T) {
 			t.Parallel()
@@ -224,6 +227,7 @@ func TestGenerationIgnoresTheClocksOfNodes(t *testing.T) {
 
 // The members' signalling is on the far side of the partition too, so only the owner's heartbeat replies have told of the room.
 func TestNewcomerWaitsForRoomWhoseMembersDoNotResume(t *testing.T) {
+	t.Parallel()
 	for _, isRollback := range []bool{false, true} {
 		t.Run(fmt.Sprintf("rollback %t", isRollback), func(t *testing.T) {
 			t.Parallel()
@@ -278,6 +282,7 @@ func (h *heldRoom) createRoomTwice(outage time.Duration) (newcomer *client) {
 }
 
 func TestRosterSurvivesNewcomerWhenNoReachableProcessKnowsOfTheRoom(t *testing.T) {
+	t.Parallel()
 	h := startHeldRoom(t)
 	h.ExpectsData = true
 	h.createRoomTwice(5 * time.Second)
@@ -287,6 +292,7 @@ func TestRosterSurvivesNewcomerWhenNoReachableProcessKnowsOfTheRoom(t *testing.T
 }
 
 func TestRoomThatWasCreatedTwiceEndsWithOneRoster(t *testing.T) {
+	t.Parallel()
 	for index := range 12 {
 		t.Run(fmt.Sprint(index), func(t *testing.T) {
 			t.Parallel()

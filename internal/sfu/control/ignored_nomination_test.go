@@ -8,6 +8,7 @@ import (
 )
 
 func TestIgnoredNominationReplacesTheSessionOfAnAttachedClient(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 2)
 	owner, _ := c.GetRoles(room)

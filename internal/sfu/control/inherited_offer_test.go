@@ -9,6 +9,7 @@ import (
 
 // A client ignores the inherited offer if the previous owner has sent it a later generation, which was not replicated.
 func TestClientThatIgnoresInheritedOfferIsProtectedAgain(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 5})
 	clients := c.StartRoom(room, 2)
 	owner, _ := c.GetRoles(room)

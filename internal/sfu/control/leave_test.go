@@ -20,6 +20,7 @@ func killWithUnsentReplication(owner *process, standbys []*process) {
 }
 
 func TestNewOwnerWithoutStoreConfirmsNoResumeAfterAnAnnouncedLeave(t *testing.T) {
+	t.Parallel()
 	for _, reason := range []protocol.LeaveReason{protocol.LeaveRequested, protocol.LeaveReplaced, protocol.LeaveTimeout} {
 		for _, isBlocked := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s, standbys blocked %t", reason, isBlocked), func(t *testing.T) {
@@ -62,6 +63,7 @@ func TestNewOwnerWithoutStoreConfirmsNoResumeAfterAnAnnouncedLeave(t *testing.T)
 }
 
 func TestLeaveWaitsForAFailedStandbyOnlyWhileItCouldTakeOver(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		name       string
 		applyFault func(*process)
@@ -86,6 +88,7 @@ func TestLeaveWaitsForAFailedStandbyOnlyWhileItCouldTakeOver(t *testing.T) {
 }
 
 func TestNewOwnerCompletesTheLeaveOfAClientThatHasExited(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	leaving := c.StartRoom(room, 3)[0]
 	c.ListStandbys(room)[1].SetPaused(true)
@@ -101,6 +104,7 @@ func TestNewOwnerCompletesTheLeaveOfAClientThatHasExited(t *testing.T) {
 }
 
 func TestJoinDoesNotOvertakeItsIdentitysLeaveThatWaitsForAStandby(t *testing.T) {
+	t.Parallel()
 	for delay := 100 * time.Millisecond; delay < 2*time.Second; delay += 130 * time.Millisecond {
 		c := controltest.New(t, controltest.Options{})
 		leaving := c.StartRoom(room, 3)[0]
@@ -131,6 +135,7 @@ func resumeAfterTimeoutInStoreOutage(t *testing.T, phase time.Duration) (*cluste
 }
 
 func TestTimeoutThatFallsIntoAStoreOutageRemovesNoMemberThatResumes(t *testing.T) {
+	t.Parallel()
 	for phase := time.Duration(0); phase < 5*time.Second; phase += 700 * time.Millisecond {
 		c, member := resumeAfterTimeoutInStoreOutage(t, phase)
 		if c.Loop.RunFor(3 * time.Second); member.HasLeft {
@@ -140,6 +145,7 @@ func TestTimeoutThatFallsIntoAStoreOutageRemovesNoMemberThatResumes(t *testing.T
 }
 
 func TestWithdrawnTimeoutDoesNotBlockAResumeAtANewOwnerWithoutStore(t *testing.T) {
+	t.Parallel()
 	for phase := time.Duration(0); phase < 5*time.Second; phase += 700 * time.Millisecond {
 		c, member := resumeAfterTimeoutInStoreOutage(t, phase)
 		c.Loop.RunFor(15 * time.Second)
@@ -153,6 +159,7 @@ func TestWithdrawnTimeoutDoesNotBlockAResumeAtANewOwnerWithoutStore(t *testing.T
 }
 
 func TestReplacingJoinInAStoreOutageDoesNotBlockAResumeAtANewOwner(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{0, 10 * time.Second} {
 		c := controltest.New(t, controltest.Options{})
 		clients := c.StartRoom(room, 3)

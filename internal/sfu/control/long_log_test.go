@@ -40,6 +40,7 @@ func appendUpdates(t *testing.T, c *cluster, changeCount int) {
 }
 
 func TestRoomWithLongLogIsClaimedOnceAndPacesUpdates(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 30)
 	for _, node := range c.Nodes {

@@ -11,6 +11,7 @@ import (
 
 // After a long pause the owner finds its peers' connections closed, as if they had exited.
 func TestOwnerThatWakesToClosedConnectionsConfirmsNoResumeOfRemovedMember(t *testing.T) {
+	t.Parallel()
 	for _, isStoreBlocked := range []bool{false, true} {
 		t.Run(fmt.Sprintf("store blocked %t", isStoreBlocked), func(t *testing.T) {
 			c := controltest.New(t, controltest.Options{})

@@ -75,6 +75,7 @@ func omitAcknowledgements(clients []*client) {
 }
 
 func TestEndAndItsRepetitionsArePendingWhileALostStandbyMayServeTheRoom(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		nodeCount int
 		isReset   bool
@@ -101,6 +102,7 @@ func TestEndAndItsRepetitionsArePendingWhileALostStandbyMayServeTheRoom(t *testi
 }
 
 func TestRepeatedRemovalIsPendingWhileADroppedHolderServesTheMember(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
 	clients := c.StartRoom(room, 3)
 	moveToGateway(c, clients, c.Gateways[0])
@@ -115,6 +117,7 @@ func TestRepeatedRemovalIsPendingWhileADroppedHolderServesTheMember(t *testing.T
 }
 
 func TestEndIsConfirmedIfMediaHasOutlastedALostStandbysGrant(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
 	clients := c.StartRoom(room, 3)
 	cutOffStandby(c, false)
@@ -124,6 +127,7 @@ func TestEndIsConfirmedIfMediaHasOutlastedALostStandbysGrant(t *testing.T) {
 }
 
 func TestRemovalWithoutMediaIsConfirmedOnceTheLostNodesHaveReturned(t *testing.T) {
+	t.Parallel()
 	for _, nodeCount := range []int{9, 30} {
 		t.Run(fmt.Sprintf("%d nodes", nodeCount), func(t *testing.T) { checkRemovalAfterLostNodesReturn(t, nodeCount) })
 	}
@@ -149,6 +153,7 @@ func checkRemovalAfterLostNodesReturn(t *testing.T, nodeCount int) {
 }
 
 func TestRepeatedEndIsPendingAfterTheOwnerHasDrained(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
 	clients := c.StartRoom(room, 3)
 	moveToGateway(c, clients, c.Gateways[0])
@@ -167,6 +172,7 @@ func killStandbyAndGateway(c *cluster) {
 }
 
 func TestLostStandbyDoesNotPreventTheRemovalOfLaterMembers(t *testing.T) {
+	t.Parallel()
 	for _, earlierExit := range []string{"leave before the crash", "leave after the crash", "removal after the crash"} {
 		t.Run(earlierExit, func(t *testing.T) {
 			c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})

@@ -8,6 +8,7 @@ import (
 )
 
 func TestTakeoverAfterTheMediaHasReturnedNeedsNoMajority(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 2, ZoneCount: 2})
 	clients := c.StartRoom(room, 2)
 	moveToGateway(c, clients, c.Gateways[1])

@@ -52,6 +52,7 @@ func checkNoRoomHasMoved(t *testing.T, c *cluster) {
 }
 
 func TestNodeWithMediaFaultIsOutOfServiceUntilRepaired(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []struct {
 		name          string
 		isBeforeCalls bool
@@ -85,6 +86,7 @@ func TestNodeWithMediaFaultIsOutOfServiceUntilRepaired(t *testing.T) {
 
 // A stateful firewall keeps the established flows.
 func TestNodeThatOnlyNewClientsCannotReachGivesUpItsRooms(t *testing.T) {
+	t.Parallel()
 	c, clients := startThreeZonesWithPairs(t)
 	faulty := c.Nodes[0]
 	var newcomers []*client
@@ -105,6 +107,7 @@ func TestNodeThatOnlyNewClientsCannotReachGivesUpItsRooms(t *testing.T) {
 }
 
 func TestOneClientThatAvoidsANodeMovesNothing(t *testing.T) {
+	t.Parallel()
 	c, _ := startThreeZonesWithPairs(t)
 	node := c.Nodes[0]
 	for _, status := range node.Node.GetStatus().OwnedRooms {
@@ -122,6 +125,7 @@ func TestOneClientThatAvoidsANodeMovesNothing(t *testing.T) {
 }
 
 func TestCauseThatEveryNodeSharesMovesNothing(t *testing.T) {
+	t.Parallel()
 	for name, inject := range map[string]func(*process, []*client){
 		"every port is firewalled": func(node *process, _ []*client) { node.IsMediaBlocked = true },
 		"every node loses media":   func(node *process, _ []*client) { node.MediaLoss = 0.25 },
@@ -145,6 +149,7 @@ func TestCauseThatEveryNodeSharesMovesNothing(t *testing.T) {
 }
 
 func TestTwoLossyNodesOfThreeLeaveTheirRoomsToTheThird(t *testing.T) {
+	t.Parallel()
 	c, clients := startThreeZonesWithPairs(t)
 	c.Nodes[0].MediaLoss, c.Nodes[1].MediaLoss = 0.25, 0.25
 	waitForMedia(t, c, 30*time.Second, clients, c.Nodes[0], c.Nodes[1])
@@ -153,6 +158,7 @@ func TestTwoLossyNodesOfThreeLeaveTheirRoomsToTheThird(t *testing.T) {
 }
 
 func TestFaultyNodeServesAgainWhenItIsTheLast(t *testing.T) {
+	t.Parallel()
 	c, clients := startThreeZonesWithPairs(t)
 	faulty := c.Nodes[0]
 	faulty.MediaLoss = 0.25
@@ -164,6 +170,7 @@ func TestFaultyNodeServesAgainWhenItIsTheLast(t *testing.T) {
 }
 
 func TestNodeThatNoGatewayReachesIsNotReady(t *testing.T) {
+	t.Parallel()
 	c, _ := startThreeZonesWithPairs(t)
 	c.Nodes[0].SetBlockedPeers(c.Gateways...)
 	waitForReadiness(c, 7*time.Second, c.Nodes[0], false)

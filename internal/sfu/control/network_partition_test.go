@@ -11,6 +11,7 @@ import (
 
 // The standby cannot tell this from a partition of its own zone until the clients report their silence.
 func TestLastOfThreeZonesTakesOverOnlyWhenClientsLoseMedia(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{ZoneCount: 3})
 	clients := c.StartRoom(room, 2)
 	owner, standby := c.GetRoles(room)
@@ -29,6 +30,7 @@ func TestLastOfThreeZonesTakesOverOnlyWhenClientsLoseMedia(t *testing.T) {
 }
 
 func TestOneOfTwoZonesTakesOverWithoutStoreOnlyWhenClientsLoseMedia(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 2, ZoneCount: 2})
 	clients := c.StartRoom(room, 4)
 	owner, standby := c.GetRoles(room)
@@ -47,6 +49,7 @@ func TestOneOfTwoZonesTakesOverWithoutStoreOnlyWhenClientsLoseMedia(t *testing.T
 }
 
 func TestOnlyNodeOfZoneIsReplacedWithoutStoreOrClientReport(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 2, ZoneCount: 2})
 	clients := c.StartRoom(room, 2)
 	owner, _ := c.GetRoles(room)
@@ -57,6 +60,7 @@ func TestOnlyNodeOfZoneIsReplacedWithoutStoreOrClientReport(t *testing.T) {
 }
 
 func TestStandbyTakesNothingWhileItsConnectionsRecover(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 2})
 	clients := c.StartRoom(room, 2)
 	owner, standby := c.GetRoles(room)
@@ -74,6 +78,7 @@ func TestStandbyTakesNothingWhileItsConnectionsRecover(t *testing.T) {
 }
 
 func TestGatewayThatRestartsWithoutTheStoreFindsItsRooms(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{GatewayCount: 1})
 	clients := c.StartRoom(room, 2)
 	c.IsStoreDown = true

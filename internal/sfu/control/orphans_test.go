@@ -10,6 +10,7 @@ import (
 )
 
 func TestUnreportedRoomEnds(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	member := c.StartRoom(room, 1)[0]
 	image := c.Database.Clone()
@@ -24,6 +25,7 @@ func TestUnreportedRoomEnds(t *testing.T) {
 }
 
 func TestScanLeavesRoomOfUnreachableOwner(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients, holders := c.StartRoom(room, 2), c.Nodes
 	for range 3 {
@@ -48,6 +50,7 @@ func checkTimeoutAfterOwnerFailure(t *testing.T, delay time.Duration) {
 }
 
 func TestOnlyMemberTimesOutIfTheOwnerFailsSilentlyAfterItsClient(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{750 * time.Millisecond, time.Second, 3 * time.Second, 20 * time.Second} {
 		checkTimeoutAfterOwnerFailure(t, delay)
 	}
@@ -55,6 +58,7 @@ func TestOnlyMemberTimesOutIfTheOwnerFailsSilentlyAfterItsClient(t *testing.T) {
 
 // Without another call, the owner receives no datagram by the time that its worker reports the clients as unreachable.
 func TestMembersTimeOutIfTheOwnerFailsSilentlyAfterAllItsClients(t *testing.T) {
+	t.Parallel()
 	for _, closeDelay := range []time.Duration{0, 2 * time.Second} {
 		t.Run(closeDelay.String(), func(t *testing.T) {
 			c := controltest.New(t, controltest.Options{})
@@ -87,10 +91,12 @@ func checkTimeoutAfterJointFailure(t *testing.T, applyFault func(*client)) {
 
 // The gateway still has the client's connection, and so requests a new owner.
 func TestOnlyMemberTimesOutIfItsClientFailsSilentlyWithTheOwner(t *testing.T) {
+	t.Parallel()
 	checkTimeoutAfterJointFailure(t, func(*client) {})
 }
 
 func TestOnlyMemberTimesOutIfItsConnectionEndsAsTheOwnerFails(t *testing.T) {
+	t.Parallel()
 	for name, applyFault := range map[string]func(*client){
 		"client exits":  (*client).Disconnect,
 		"gateway hangs": func(member *client) { member.GetGateway().SetPaused(true) },
@@ -103,6 +109,7 @@ func TestOnlyMemberTimesOutIfItsConnectionEndsAsTheOwnerFails(t *testing.T) {
 }
 
 func TestOnlyMemberTimesOutIfTheOwnerFailsBeforeItReportsTheMediaStopped(t *testing.T) {
+	t.Parallel()
 	expectedfailure.Mark(t, "the standbys cannot tell that from a partition of a call without signalling")
 	checkTimeoutAfterOwnerFailure(t, 100*time.Millisecond)
 }
@@ -120,6 +127,7 @@ func startRoomWithoutSignalling(c *controltest.Cluster, isOffline bool) []*contr
 }
 
 func TestCallWithoutSignallingIsTakenOverWithoutTheStore(t *testing.T) {
+	t.Parallel()
 	for _, wasOffline := range []bool{false, true} {
 		c := controltest.New(t, controltest.Options{NodeCount: 2, GatewayCount: 2})
 		members := startRoomWithoutSignalling(c, wasOffline)
@@ -132,6 +140,7 @@ func TestCallWithoutSignallingIsTakenOverWithoutTheStore(t *testing.T) {
 }
 
 func TestCallWithoutSignallingIsNotTakenOverUntilAClientAnswers(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	for _, member := range startRoomWithoutSignalling(c, false) {
 		member.IsOffline = true

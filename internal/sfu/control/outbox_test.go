@@ -79,6 +79,7 @@ func drainAndKill(c *cluster, node *process) {
 }
 
 func TestEventsOfEndedRoomSurviveItsOwner(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		applyFault func(*cluster, *process)
 		maxDelay   time.Duration
@@ -130,6 +131,7 @@ func TestEventsOfEndedRoomSurviveItsOwner(t *testing.T) {
 }
 
 func TestDrainRepeatsNoDeliveredEvent(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	c.StartRoom(room, 2)[0].Leave()
 	c.Loop.RunFor(100 * time.Millisecond)
@@ -156,6 +158,7 @@ func startRoomWithoutProgress(t *testing.T) (c *cluster, owner *process, clients
 }
 
 func TestNewOwnerRepeatsNoWriteThatAnOwnerWithoutProgressSawAfterTheHandover(t *testing.T) {
+	t.Parallel()
 	c, owner, clients := startRoomWithoutProgress(t)
 	version := c.ReadRoster(room).Version
 	c.GetExtraDelay = func(source, target *process) time.Duration {
@@ -179,6 +182,7 @@ func TestNewOwnerRepeatsNoWriteThatAnOwnerWithoutProgressSawAfterTheHandover(t *
 }
 
 func TestDrainDeliversToSlowReceiverBeforeItMovesTheRoom(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	c.WebhookDelay = 300 * time.Millisecond
 	c.StartRoom(room, 11)
@@ -190,6 +194,7 @@ func TestDrainDeliversToSlowReceiverBeforeItMovesTheRoom(t *testing.T) {
 }
 
 func TestEventsArriveAfterLongStoreOutage(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	member := c.StartRoom(room, 1)[0]
 	expected := listExpectedEvents(c)
@@ -208,6 +213,7 @@ func TestEventsArriveAfterLongStoreOutage(t *testing.T) {
 }
 
 func TestBacklogOfOneRoomIsKeptAndDelaysNoOther(t *testing.T) {
+	t.Parallel()
 	const otherRoomCount, memberCount, updateCount = 20, 50, 100
 	c := controltest.New(t, controltest.Options{NodeCount: 1})
 	c.GetWebhookFailure = func(event outbox.Event) (bool, error) {
@@ -245,6 +251,7 @@ func TestBacklogOfOneRoomIsKeptAndDelaysNoOther(t *testing.T) {
 }
 
 func TestFailedEventIsDroppedAlone(t *testing.T) {
+	t.Parallel()
 	for _, isRetryable := range []bool{false, true} {
 		c := controltest.New(t, controltest.Options{})
 		var attempts []outbox.Event
@@ -270,6 +277,7 @@ func TestFailedEventIsDroppedAlone(t *testing.T) {
 }
 
 func TestEveryChangeIsDeliveredThroughRandomFaults(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))

@@ -21,6 +21,7 @@ func startInheritedRoom(t *testing.T) (c *cluster, clients []*client, owner *pro
 }
 
 func TestNodeMeasuresItsCPUWhileEveryProbeIsLate(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 1, WorkerCount: 1})
 	startMixedRoom(c, 2)
 	node := c.Nodes[0]
@@ -37,6 +38,7 @@ func TestNodeMeasuresItsCPUWhileEveryProbeIsLate(t *testing.T) {
 }
 
 func TestNewOwnerWhoseFirstStallIsLongIsNotTakenOver(t *testing.T) {
+	t.Parallel()
 	expectedfailure.Mark(t, "a first silence of over 450 ms cannot be distinguished from a second failure")
 	c, _, owner := startInheritedRoom(t)
 	pauseNode(c, owner, 700*time.Millisecond)
@@ -56,6 +58,7 @@ func stallRepeatedly(c *cluster, node *process) {
 }
 
 func TestOwnerWithSpareCPUIsTakenOverWithinDampedTimeout(t *testing.T) {
+	t.Parallel()
 	for name, injectFault := range map[string]func(*cluster, *process){
 		"hang after repeated stalls": func(c *cluster, owner *process) {
 			stallRepeatedly(c, owner)

@@ -73,6 +73,7 @@ func checkSocketIsNotConfirmed(t *testing.T, c *cluster, socket *controltest.Soc
 }
 
 func TestSupersededOwnerServesNobody(t *testing.T) {
+	t.Parallel()
 	for _, zoneCount := range []int{1, 2, 3} {
 		for _, mediaCount := range []int{0, 2} {
 			t.Run(fmt.Sprintf("%d zones, %d members with media", zoneCount, mediaCount), func(t *testing.T) {
@@ -115,6 +116,7 @@ func TestSupersededOwnerServesNobody(t *testing.T) {
 }
 
 func TestOwnerThatWakesConfirmsNoResumeOfRemovedMember(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	removed := c.StartRoom(room, 2)[0]
 	owner, _ := c.GetRoles(room)
@@ -128,6 +130,7 @@ func TestOwnerThatWakesConfirmsNoResumeOfRemovedMember(t *testing.T) {
 }
 
 func TestMembersResumeWithoutStoreWhileOneZoneHangs(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		zoneCount, mediaCount int
 		isOwnerZone           bool
@@ -161,6 +164,7 @@ func TestMembersResumeWithoutStoreWhileOneZoneHangs(t *testing.T) {
 }
 
 func TestNewOwnerConfirmsNoResumeOfMemberThatItsReplicaStillLists(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(5) {
 		c := controltest.New(t, controltest.Options{Seed: seed})
 		leaving := c.StartRoom(room, 3)[0]
@@ -180,6 +184,7 @@ func TestNewOwnerConfirmsNoResumeOfMemberThatItsReplicaStillLists(t *testing.T) 
 
 // The old owner notices only after 700 ms that its clients have stopped sending.
 func TestSupersededOwnerConfirmsNoResumeAtStartOfPartition(t *testing.T) {
+	t.Parallel()
 	for _, gatewayCount := range []int{3, 12} {
 		for delay := 400 * time.Millisecond; delay < 2500*time.Millisecond; delay += 150 * time.Millisecond {
 			t.Run(fmt.Sprintf("%d gateways, after %s", gatewayCount, delay), func(t *testing.T) {
@@ -197,6 +202,7 @@ func TestSupersededOwnerConfirmsNoResumeAtStartOfPartition(t *testing.T) {
 }
 
 func TestSupersededOwnerConfirmsNoResumeJustAfterTheTakeover(t *testing.T) {
+	t.Parallel()
 	for _, isReset := range []bool{false, true} {
 		for phase := time.Duration(0); phase < 200*time.Millisecond; phase += 25 * time.Millisecond {
 			t.Run(fmt.Sprintf("reset %t, phase %s", isReset, phase), func(t *testing.T) {
@@ -214,12 +220,14 @@ func TestSupersededOwnerConfirmsNoResumeJustAfterTheTakeover(t *testing.T) {
 }
 
 func TestOwnerThatLostItsStandbysConfirmsNoResumeAfterTheirClaim(t *testing.T) {
+	t.Parallel()
 	for delay := 20 * time.Millisecond; delay < 300*time.Millisecond; delay += 40 * time.Millisecond {
 		t.Run(delay.String(), func(t *testing.T) { checkResumeAfterStandbyResets(t, delay, false) })
 	}
 }
 
 func TestOwnerThatLostItsStandbysAndTheStoreConfirmsNoResumeAfterTheirClaim(t *testing.T) {
+	t.Parallel()
 	checkResumeAfterStandbyResets(t, 220*time.Millisecond, true)
 }
 

@@ -9,6 +9,7 @@ import (
 )
 
 func TestMemberWhoReachesOnlyIsolatedGatewayIsKept(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	member := startMixedRoom(c, 0)[0]
 	member.OnlyGateway = c.Gateways[0]
@@ -19,6 +20,7 @@ func TestMemberWhoReachesOnlyIsolatedGatewayIsKept(t *testing.T) {
 }
 
 func TestNewcomerAtStartOfAmbiguousPartitionJoinsTheCall(t *testing.T) {
+	t.Parallel()
 	c, clients, _ := ambiguousPartition{zoneCount: 3, isReset: true}.startPartition(t)
 	newcomer := c.NewClient(room)
 	newcomer.OnlyGateway = c.Gateways[1]
@@ -30,6 +32,7 @@ func TestNewcomerAtStartOfAmbiguousPartitionJoinsTheCall(t *testing.T) {
 }
 
 func TestClientsThatVanishWithHungZoneCauseNoLastingRefusal(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{ZoneCount: 3})
 	clients := c.StartRoom(room, 5)
 	moveToGateway(c, clients, c.Gateways[1])
@@ -45,6 +48,7 @@ func TestClientsThatVanishWithHungZoneCauseNoLastingRefusal(t *testing.T) {
 }
 
 func TestRoomLeavesNodeThatOneOfItsClientsCannotReach(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 4)
 	owner, _ := c.GetRoles(room)
@@ -54,6 +58,7 @@ func TestRoomLeavesNodeThatOneOfItsClientsCannotReach(t *testing.T) {
 }
 
 func TestMemberWhoseOnlyGatewayHasExitedIsKept(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	member := startMixedRoom(c, 0)[0]
 	member.OnlyGateway = c.Gateways[0]
@@ -64,6 +69,7 @@ func TestMemberWhoseOnlyGatewayHasExitedIsKept(t *testing.T) {
 }
 
 func TestMemberWhoVanishesWithAnExitedGatewayIsRemoved(t *testing.T) {
+	t.Parallel()
 	for _, isRestarted := range []bool{false, true} {
 		c := controltest.New(t, controltest.Options{})
 		member := startMixedRoom(c, 0)[0]
@@ -82,6 +88,7 @@ func TestMemberWhoVanishesWithAnExitedGatewayIsRemoved(t *testing.T) {
 }
 
 func TestMemberWhoseOnlyGatewayHasExitedIsKeptThroughARollingRestart(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	member := startMixedRoom(c, 0)[0]
 	member.OnlyGateway = c.Gateways[0]
@@ -101,6 +108,7 @@ func TestMemberWhoseOnlyGatewayHasExitedIsKeptThroughARollingRestart(t *testing.
 
 // The store's side has the same inputs as after a crash of the other side, so it must time the members out.
 func TestMembersOfACutOffOwnerKeepTheirMediaAndLearnOfTheirTimeout(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{ZoneCount: 3, GatewayCount: 3})
 	clients := c.StartRoom(room, 2)
 	moveToGateway(c, clients, c.Gateways[0])

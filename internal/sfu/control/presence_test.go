@@ -21,6 +21,7 @@ func drainNode(c *cluster, node *process) {
 }
 
 func TestOwnerThatNoGatewayReachesGivesUpItsRooms(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := startMixedRoom(c, 2)
 	owner, standby := c.GetRoles(room)
@@ -34,6 +35,7 @@ func TestOwnerThatNoGatewayReachesGivesUpItsRooms(t *testing.T) {
 }
 
 func TestOutageOfAllGatewaysMovesNoRoomAndRemovesNobody(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := startMixedRoom(c, 1)
 	owner, _ := c.GetRoles(room)
@@ -51,6 +53,7 @@ func TestOutageOfAllGatewaysMovesNoRoomAndRemovesNobody(t *testing.T) {
 }
 
 func TestMemberWhoseGatewayCannotReachOwnerIsKept(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := startMixedRoom(c, 0)
 	owner, _ := c.GetRoles(room)
@@ -65,6 +68,7 @@ func TestMemberWhoseGatewayCannotReachOwnerIsKept(t *testing.T) {
 }
 
 func TestMembersResumeWhileEveryNodeDrains(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{GatewayCount: 1})
 	clients := startMixedRoom(c, 1)
 	for _, node := range c.Nodes {
@@ -81,6 +85,7 @@ func TestMembersResumeWhileEveryNodeDrains(t *testing.T) {
 }
 
 func TestNewGatewayFindsRoomOfDrainedNode(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 1, GatewayCount: 1})
 	clients := startMixedRoom(c, 1)
 	drainNode(c, c.Nodes[0])
@@ -95,6 +100,7 @@ func TestNewGatewayFindsRoomOfDrainedNode(t *testing.T) {
 }
 
 func TestClosedClientTimesOutAndIsNotAwaitedWhileRoomMoves(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 3)
 	clients[2].IsOffline = true
@@ -113,6 +119,7 @@ func TestClosedClientTimesOutAndIsNotAwaitedWhileRoomMoves(t *testing.T) {
 }
 
 func TestMemberTimesOutDespiteRecurringShortOutages(t *testing.T) {
+	t.Parallel()
 	for name, setOutage := range map[string]func(c *cluster, isOut bool){
 		"store": func(c *cluster, isOut bool) { c.IsStoreDown = isOut },
 		"gateways": func(c *cluster, isOut bool) {

@@ -44,6 +44,7 @@ func applyRandomDataFault(c *cluster, random *rand.Rand, clients []*client) (und
 
 // One member or process fails at a time, so no message may be lost, repeated, reordered or reported as lost.
 func TestRandomFaultsLeaveEveryMemberWithTheSameMessages(t *testing.T) {
+	t.Parallel()
 	for seed := range *scheduleCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 7))
@@ -79,6 +80,7 @@ func TestRandomFaultsLeaveEveryMemberWithTheSameMessages(t *testing.T) {
 
 // Faults overlap, and may destroy every holder. The store keeps the messages, so all members still get the same ones.
 func TestOverlappingFaultsLoseNoMessage(t *testing.T) {
+	t.Parallel()
 	for seed := range *scheduleCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 8))

@@ -53,6 +53,7 @@ func applyRandomFault(c *cluster, random *rand.Rand) (undo func()) {
 // Overlapping faults, far denser than any real cluster's, must leave every
 // client with the committed roster, media from the only owner, and a standby.
 func TestRandomFaultSchedulesConverge(t *testing.T) {
+	t.Parallel()
 	// Past findings: an answer to another owner's offer, a lost echo, and two owners' offers of one generation.
 	seeds := []uint64{4621, 7008, 2769}
 	for seed := range *scheduleCount {

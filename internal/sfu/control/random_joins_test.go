@@ -20,6 +20,7 @@ type sentMessage struct {
 
 // Partitions, some with a kill, move the room while members join on both sides.
 func TestRandomPartitionsGiveEachNewcomerOnlyTheLaterMessages(t *testing.T) {
+	t.Parallel()
 	// Past findings: two with entries of a superseded owner, and two with a message from before the join.
 	seeds := []uint64{260, 2687, 1788, 2897}
 	for seed := range *scheduleCount {

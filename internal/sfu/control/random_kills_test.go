@@ -26,6 +26,7 @@ func checkSequencesRise(t *testing.T, receiver *client) {
 
 // The kills leave owners without a standby, and rooms without any holder.
 func TestOverlappingKillsLoseAndRepeatNoMessage(t *testing.T) {
+	t.Parallel()
 	// Past findings: a recovery that reads the store, and two takeovers during the copy of the history.
 	seeds := []uint64{687, 1171, 2005}
 	for seed := range *scheduleCount {

@@ -28,6 +28,7 @@ func startRandomPartition(t *testing.T, c *cluster, random *rand.Rand) {
 
 // No process fails, so every member must get every message, once and in one order.
 func TestRandomPartitionLosesNoEchoedMessage(t *testing.T) {
+	t.Parallel()
 	for seed := range *scheduleCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

@@ -95,6 +95,7 @@ func (s *lossSchedule) checkHistory() {
 
 // Every schedule leaves at least one copy of each committed change in some node's memory.
 func TestRandomStoreLossesLoseNoChange(t *testing.T) {
+	t.Parallel()
 	for seed := range *scheduleCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

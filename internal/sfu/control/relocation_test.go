@@ -41,6 +41,7 @@ func drainWithoutGap(t *testing.T, c *cluster, node *process, clients []*client)
 }
 
 func TestRollingRestartOverloadsNoNode(t *testing.T) {
+	t.Parallel()
 	for name, testCase := range map[string]struct {
 		options     controltest.Options
 		loadPercent int
@@ -69,6 +70,7 @@ func TestRollingRestartOverloadsNoNode(t *testing.T) {
 }
 
 func TestOverloadedNodeMovesOnlyItsExcess(t *testing.T) {
+	t.Parallel()
 	c, clients := startLoadedCluster(t, controltest.Options{}, 50)
 	for _, node := range c.Nodes[1:] {
 		drainWithoutGap(t, c, node, clients)
@@ -85,6 +87,7 @@ func TestOverloadedNodeMovesOnlyItsExcess(t *testing.T) {
 }
 
 func TestRefusedRoomMovesToPeerThatIsNotItsFirstStandby(t *testing.T) {
+	t.Parallel()
 	c, clients := startLoadedCluster(t, controltest.Options{}, 60)
 	drainWithoutGap(t, c, c.Nodes[0], clients)
 	c.Nodes[0].Restart()
@@ -98,6 +101,7 @@ func TestRefusedRoomMovesToPeerThatIsNotItsFirstStandby(t *testing.T) {
 }
 
 func TestDrainWithoutStoreKeepsOverloadedStandbys(t *testing.T) {
+	t.Parallel()
 	c, clients := startLoadedCluster(t, controltest.Options{NodeCount: 4, ZoneCount: 2}, 60)
 	drainWithoutGap(t, c, c.Nodes[0], clients)
 	c.Nodes[0].Restart()
@@ -112,6 +116,7 @@ func TestDrainWithoutStoreKeepsOverloadedStandbys(t *testing.T) {
 }
 
 func TestRefusedJoinsDoNotOverloadNewNode(t *testing.T) {
+	t.Parallel()
 	for _, roomSize := range []int{6, 30} {
 		t.Run(fmt.Sprint("rooms of ", roomSize), func(t *testing.T) {
 			c := controltest.New(t, controltest.Options{NodeCount: 8, ZoneCount: 3, MaxParticipants: restartCapacity})
@@ -144,6 +149,7 @@ func TestRefusedJoinsDoNotOverloadNewNode(t *testing.T) {
 }
 
 func TestNodeThatClaimsEveryRoomMovesItsExcess(t *testing.T) {
+	t.Parallel()
 	c, clients := startLoadedCluster(t, controltest.Options{}, 50)
 	for _, node := range c.Nodes {
 		node.Kill()
@@ -165,6 +171,7 @@ func TestNodeThatClaimsEveryRoomMovesItsExcess(t *testing.T) {
 }
 
 func TestExcessWaitsForPeersThatReachNoClient(t *testing.T) {
+	t.Parallel()
 	c, clients := startLoadedCluster(t, controltest.Options{}, 50)
 	for _, node := range c.Nodes {
 		node.Kill()

@@ -9,6 +9,7 @@ import (
 )
 
 func TestEachStandbyConvertsAReplicasArrivalTimeToItsOwnClock(t *testing.T) {
+	t.Parallel()
 	const maxDelay = 20 * time.Millisecond
 	c := controltest.New(t, controltest.Options{NodeCount: 3})
 	skews := map[*process]time.Duration{}

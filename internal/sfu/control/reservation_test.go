@@ -32,6 +32,7 @@ func checkReservation(t *testing.T, c *cluster, host *client, sizeHint, roomCoun
 }
 
 func TestSizeHintAboveHalfOfCapacityIsReserved(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{MaxParticipants: 90})
 	host := startMember(c, room, 60)
 	c.Loop.RunFor(2 * time.Second)
@@ -39,6 +40,7 @@ func TestSizeHintAboveHalfOfCapacityIsReserved(t *testing.T) {
 }
 
 func TestSizeHintIsRefusedWhileNoNodeHasItFree(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 1, MaxParticipants: 60})
 	startMember(c, "first", 20)
 	c.Loop.RunFor(time.Second)
@@ -48,12 +50,14 @@ func TestSizeHintIsRefusedWhileNoNodeHasItFree(t *testing.T) {
 }
 
 func TestSizeHintAboveEveryCapacityIsAdmitted(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{MaxParticipants: 90})
 	host := startMember(c, room, 10_000)
 	c.WaitUntil(time.Second, "the host has joined", func() bool { return host.MemberID != 0 })
 }
 
 func TestSizeHintSurvivesTakeover(t *testing.T) {
+	t.Parallel()
 	for name, stopOwner := range map[string]func(*process){
 		"drain": func(p *process) { p.Run(func() { p.Node.Drain(func() {}) }) },
 		"kill":  (*process).Kill,
@@ -71,6 +75,7 @@ func TestSizeHintSurvivesTakeover(t *testing.T) {
 }
 
 func TestTakeoverDoesNotExtendSizeHint(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{MaxParticipants: 100})
 	startMember(c, room, 40)
 	c.Loop.RunFor(110 * time.Second)
@@ -84,6 +89,7 @@ func TestTakeoverDoesNotExtendSizeHint(t *testing.T) {
 
 // The hosts' rooms are claimed before any node has become the standby of another's.
 func TestSimultaneousRoomsLeaveTheFailoverReserve(t *testing.T) {
+	t.Parallel()
 	const limit = 90
 	for _, options := range []controltest.Options{{NodeCount: 2}, {NodeCount: 3}, {NodeCount: 3, ZoneCount: 3}, {NodeCount: 4, ZoneCount: 2}, {NodeCount: 6}} {
 		for _, storeReplyJitter := range []time.Duration{0, 200 * time.Millisecond} {
@@ -115,6 +121,7 @@ func TestSimultaneousRoomsLeaveTheFailoverReserve(t *testing.T) {
 }
 
 func TestEndedRoomKeepsNoReservationWhileItsWebhooksWait(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 1, MaxParticipants: 90})
 	c.GetWebhookFailure = failEveryWebhook
 	host := startMember(c, room, 60)
@@ -125,6 +132,7 @@ func TestEndedRoomKeepsNoReservationWhileItsWebhooksWait(t *testing.T) {
 }
 
 func TestSimultaneousHintedRoomsLeaveTheFailoverReserve(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{MaxParticipants: 90})
 	var hosts []*client
 	for index := range 12 {
@@ -137,6 +145,7 @@ func TestSimultaneousHintedRoomsLeaveTheFailoverReserve(t *testing.T) {
 }
 
 func TestSimultaneousHintedRoomsAreNotAllRefused(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(12) {
 		for _, hint := range []int{40, 60, 90} {
 			c := controltest.New(t, controltest.Options{Seed: seed, MaxParticipants: 90})

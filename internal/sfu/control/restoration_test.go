@@ -22,6 +22,7 @@ func loseStore(c *cluster, image *memstore.Database) {
 }
 
 func TestOwnersRestoreRoomsAfterLossOfEveryStoreDisk(t *testing.T) {
+	t.Parallel()
 	for _, isRollback := range []bool{false, true} {
 		t.Run(fmt.Sprintf("rollback %t", isRollback), func(t *testing.T) {
 			c := controltest.New(t, controltest.Options{})
@@ -51,6 +52,7 @@ func TestOwnersRestoreRoomsAfterLossOfEveryStoreDisk(t *testing.T) {
 }
 
 func TestOwnerThatWakesAfterDeletionRestoresNothing(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 1)
 	owner, _ := c.GetRoles(room)
@@ -81,6 +83,7 @@ func readThroughGateway(c *cluster, gateway *process) (committed roster.Committe
 }
 
 func TestJoinsAndReadsWaitForTheOnlyNodeWithACopy(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 3)
 	owner, _ := c.GetRoles(room)
@@ -105,6 +108,7 @@ func TestJoinsAndReadsWaitForTheOnlyNodeWithACopy(t *testing.T) {
 }
 
 func TestGenerationOpensWithoutARetiredNode(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		name string
 		fail func(*process)
@@ -133,6 +137,7 @@ func TestGenerationOpensWithoutARetiredNode(t *testing.T) {
 }
 
 func TestStandbyRestoresLogOfEndedRoom(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 1)
 	owner, _ := c.GetRoles(room)
@@ -148,6 +153,7 @@ func TestStandbyRestoresLogOfEndedRoom(t *testing.T) {
 }
 
 func TestCallSurvivesStoreLossAfterLongOutage(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 2)
 	c.IsStoreDown = true
@@ -158,6 +164,7 @@ func TestCallSurvivesStoreLossAfterLongOutage(t *testing.T) {
 }
 
 func TestSurvivorRestoresRoomAfterRestartOfEveryOtherProcess(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 3)
 	owner, _ := c.GetRoles(room)
@@ -176,6 +183,7 @@ func TestSurvivorRestoresRoomAfterRestartOfEveryOtherProcess(t *testing.T) {
 }
 
 func TestRollbackToHigherRevisionIsNoticed(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 2)
 	for range 50 {

@@ -32,6 +32,7 @@ func encodeRosterDeltas(t *testing.T, c *cluster) {
 }
 
 func TestEndOfARestoredRoomIsConfirmedBesideALostHostThatNeverHeldIt(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 6, ZoneCount: 3, GatewayCount: 3})
 	encodeRosterDeltas(t, c)
 	member := startDataClient(c, c.Gateways[1])

@@ -11,6 +11,7 @@ import (
 
 // The member has resumed meanwhile, and its first token is 60 times as old as its access token's lifetime.
 func TestSupersededResumeTokenExpires(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 1, GatewayCount: 1})
 	member := startMember(c, room, 0)
 	c.WaitUntil(time.Second, "the member has joined", member.IsAttached)

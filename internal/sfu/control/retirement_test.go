@@ -25,6 +25,7 @@ func checkLostNodes(t *testing.T, c *cluster, expected ...string) {
 }
 
 func TestLostNodeIsListedUntilItIsRetired(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 6})
 	stopNodes(c, c.Nodes[0])
 	drainNode(c, c.Nodes[1])
@@ -41,6 +42,7 @@ func TestLostNodeIsListedUntilItIsRetired(t *testing.T) {
 }
 
 func TestExitDuringAStoreOutageRetiresTheNode(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	c.IsStoreDown = true
 	stopNodes(c, c.Nodes[0])
@@ -50,6 +52,7 @@ func TestExitDuringAStoreOutageRetiresTheNode(t *testing.T) {
 }
 
 func TestRetirementOfAZoneSparesItsRunningNodes(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 6, ZoneCount: 2})
 	c.Nodes[0].Kill()
 	c.Nodes[1].Kill()
@@ -81,6 +84,7 @@ func TestRetirementOfAZoneSparesItsRunningNodes(t *testing.T) {
 }
 
 func TestRetiredNodeThatStillRunsReturnsAsANewProcess(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 3)
 	owner, _ := c.GetRoles(room)

@@ -63,6 +63,7 @@ func checkRevocationsSurviveLossOfStore(t *testing.T, c *cluster, endedNodes ...
 }
 
 func TestRevocationSurvivesADrainThatReachesNoPeer(t *testing.T) {
+	t.Parallel()
 	for _, outageDuration := range []time.Duration{0, 12 * time.Second} {
 		t.Run(fmt.Sprint("store outage of ", outageDuration), func(t *testing.T) {
 			c := controltest.New(t, controltest.Options{})

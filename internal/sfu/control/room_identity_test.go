@@ -20,6 +20,7 @@ func waitForDeletion(c *cluster) {
 }
 
 func TestRecreatedRoomContinuesItsNumbers(t *testing.T) {
+	t.Parallel()
 	for name, loseFloor := range map[string]func(*cluster){
 		"intact store": func(*cluster) {},
 		"wiped store":  func(c *cluster) { loseStore(c, memstore.New()); c.Loop.RunFor(2 * time.Second) },
@@ -42,6 +43,7 @@ func TestRecreatedRoomContinuesItsNumbers(t *testing.T) {
 }
 
 func TestResumeDoesNotCreateDeletedRoom(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	former := c.StartRoom(room, 1)[0]
 	former.IsOffline = true
@@ -56,6 +58,7 @@ func TestResumeDoesNotCreateDeletedRoom(t *testing.T) {
 }
 
 func TestOwnerOfDeletedRoomDisturbsNoLaterCall(t *testing.T) {
+	t.Parallel()
 	// With a step, the deleted room's creation time is later than the present on every other host.
 	for _, clockStep := range []time.Duration{0, time.Hour} {
 		t.Run(clockStep.String(), func(t *testing.T) { checkCallAfterOwnerOfDeletedRoomWakes(t, clockStep) })
@@ -98,6 +101,7 @@ func checkCallAfterOwnerOfDeletedRoomWakes(t *testing.T, clockStep time.Duration
 }
 
 func TestRoomRecreatedUnderSlowClockFollowsItsPredecessor(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	c.StartRoom(room, 1)[0].Leave()
 	c.Loop.RunFor(10 * time.Second)
@@ -133,6 +137,7 @@ func restartWithStore(c *cluster, image *memstore.Database) {
 }
 
 func TestRestoredBackupIssuesNoNumberAgain(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	member := c.StartRoom(room, 1)[0]
 	var file bytes.Buffer
@@ -159,6 +164,7 @@ func TestRestoredBackupIssuesNoNumberAgain(t *testing.T) {
 
 // No process and no key tells of this loss, and the room has passed the client's version when it resumes.
 func TestClientOfOtherHistoryGetsSnapshot(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	member := c.StartRoom(room, 1)[0]
 	image := c.Database.Clone()

@@ -27,6 +27,7 @@ func sendFirstMessage(t *testing.T, c *cluster, message protocol.ClientMessage) 
 
 // Attempt 1 is delayed in the network until attempt 2 has succeeded.
 func TestOvertakenAttemptIsDiscarded(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	member := c.NewClient(room)
 	member.Join.Attempt = 1
@@ -49,6 +50,7 @@ func TestOvertakenAttemptIsDiscarded(t *testing.T) {
 }
 
 func TestDelayedJoinCannotUndoLeave(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	member := c.StartRoom(room, 1)[0]
 	member.Leave()
@@ -60,6 +62,7 @@ func TestDelayedJoinCannotUndoLeave(t *testing.T) {
 }
 
 func TestMemberCatchesUpAfterOutage(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 4)
 	absent, leaver := clients[0], clients[3]
@@ -78,6 +81,7 @@ func TestMemberCatchesUpAfterOutage(t *testing.T) {
 }
 
 func TestCallOutlivesItsToken(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 2)
 	c.Loop.RunFor(5 * time.Minute)
@@ -98,6 +102,7 @@ func TestCallOutlivesItsToken(t *testing.T) {
 }
 
 func TestGatewayFailureTouchesNoMedia(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 4)
 	clients[0].GetGateway().Kill()
@@ -111,6 +116,7 @@ func TestGatewayFailureTouchesNoMedia(t *testing.T) {
 }
 
 func TestUnknownOutcomesCommitOnce(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 2)
 	c.AreStoreRepliesLost = true
@@ -130,6 +136,7 @@ func TestUnknownOutcomesCommitOnce(t *testing.T) {
 }
 
 func TestPowerLossKeepsRoster(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 4)
 	clients[3].Leave()
@@ -147,6 +154,7 @@ func TestPowerLossKeepsRoster(t *testing.T) {
 }
 
 func TestUnreachableMemberTimesOut(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 2)
 	clients[1].IsOffline = true
@@ -159,6 +167,7 @@ func TestUnreachableMemberTimesOut(t *testing.T) {
 }
 
 func TestStoreOutageTimesNobodyOut(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	member := c.NewClient(room)
 	member.Join.IsSignallingOnly = true
@@ -175,6 +184,7 @@ func TestStoreOutageTimesNobodyOut(t *testing.T) {
 }
 
 func TestMembersResumeAtAnotherGatewayDuringStoreOutage(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 20})
 	clients := c.StartRoom(room, 2)
 	c.IsStoreDown = true
@@ -184,6 +194,7 @@ func TestMembersResumeAtAnotherGatewayDuringStoreOutage(t *testing.T) {
 }
 
 func TestSameIdentityReplacesOlderMember(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	older := c.StartRoom(room, 1)[0]
 	newer := c.NewClient(room)
@@ -196,6 +207,7 @@ func TestSameIdentityReplacesOlderMember(t *testing.T) {
 }
 
 func TestResumeTokenOfDeletedRoomOpensNoNewerMember(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	former := c.StartRoom(room, 1)[0]
 	former.Leave()
@@ -213,6 +225,7 @@ func TestResumeTokenOfDeletedRoomOpensNoNewerMember(t *testing.T) {
 }
 
 func TestStoreReturnsToItsInitialSize(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	for index := range 5 {
 		for _, member := range c.StartRoom(fmt.Sprint(index), 2) {
@@ -232,6 +245,7 @@ func TestStoreReturnsToItsInitialSize(t *testing.T) {
 }
 
 func TestRightsAreEnforced(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	member := c.NewClient(room)
 	member.Claims.Rights = protocol.Rights{}
@@ -248,6 +262,7 @@ func TestRightsAreEnforced(t *testing.T) {
 }
 
 func TestDataArrivesOnceAndInOrderThroughFailures(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		c := controltest.New(t, controltest.Options{NodeCount: 4, Seed: seed})
 		clients := c.StartRoom(room, 3)

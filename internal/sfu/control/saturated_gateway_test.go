@@ -8,6 +8,7 @@ import (
 )
 
 func TestMemberIsNotTimedOutWhileItsGatewayIsSaturated(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients, saturated := c.StartRoom(room, 3), c.Gateways[0]
 	moveToGateway(c, clients[:1], saturated)

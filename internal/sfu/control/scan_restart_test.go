@@ -40,6 +40,7 @@ func newClusterAfterRemovals(t *testing.T, delay time.Duration) *cluster {
 }
 
 func TestRevocationsHaveCopiesSoonAfterAllNodesRestart(t *testing.T) {
+	t.Parallel()
 	for _, outageDuration := range []time.Duration{0, 12 * time.Second} {
 		t.Run(fmt.Sprint("store outage of ", outageDuration), func(t *testing.T) {
 			c := newClusterWithRevocations(t)
@@ -57,6 +58,7 @@ func TestRevocationsHaveCopiesSoonAfterAllNodesRestart(t *testing.T) {
 }
 
 func TestRevocationsHaveCopiesAlthoughANodeRestartsDuringItsFirstScan(t *testing.T) {
+	t.Parallel()
 	c := newClusterWithRevocations(t)
 	restartWithStore(c, c.Database.Clone())
 	c.Loop.RunFor(3 * time.Second)
@@ -68,6 +70,7 @@ func TestRevocationsHaveCopiesAlthoughANodeRestartsDuringItsFirstScan(t *testing
 }
 
 func TestRevocationsOfUnreleasedRoomsHaveCopiesSoonAfterAllNodesRestart(t *testing.T) {
+	t.Parallel()
 	c := newClusterAfterRemovals(t, time.Second)
 	restartWithStore(c, c.Database.Clone())
 	c.Loop.RunFor(30 * time.Second)
@@ -75,6 +78,7 @@ func TestRevocationsOfUnreleasedRoomsHaveCopiesSoonAfterAllNodesRestart(t *testi
 }
 
 func TestRevocationsOfRoomsWithVanishedMembersHaveCopiesSoonAfterAllNodesRestart(t *testing.T) {
+	t.Parallel()
 	c := newClusterWithRevocations(t)
 	for _, member := range joinScannedRooms(c) {
 		member.IsOffline = true
@@ -107,6 +111,7 @@ func countScannedMembers(c *cluster) (memberCount int) {
 }
 
 func TestScannedCopyRestoresNoMemberWhoHasLeftSince(t *testing.T) {
+	t.Parallel()
 	c := newClusterWithRevocations(t)
 	members := joinScannedRooms(c)
 	for _, member := range members {
@@ -151,18 +156,21 @@ func newClusterAfterHoldersRestart(t *testing.T) *cluster {
 }
 
 func TestScanLoadsTheRevocationsOfUnreleasedRoomsWhoseHoldersHaveCrashed(t *testing.T) {
+	t.Parallel()
 	c := newClusterAfterHoldersRestart(t)
 	c.Loop.RunFor(65 * time.Second)
 	checkRevocationsSurviveLossOfStore(t, c)
 }
 
 func TestRevocationsHaveCopiesSoonAfterTheirHoldersCrashWhileTheScanningNodeRuns(t *testing.T) {
+	t.Parallel()
 	c := newClusterAfterHoldersRestart(t)
 	c.Loop.RunFor(15 * time.Second)
 	checkRevocationsSurviveLossOfStore(t, c)
 }
 
 func TestJoinsSurviveInAStandbyThatScannedWhileItReachedNoPeer(t *testing.T) {
+	t.Parallel()
 	for nodeIndex := range 3 {
 		t.Run(fmt.Sprint("node ", nodeIndex), func(t *testing.T) {
 			c := newClusterWithRevocations(t)
@@ -194,6 +202,7 @@ func TestJoinsSurviveInAStandbyThatScannedWhileItReachedNoPeer(t *testing.T) {
 }
 
 func TestScanAdoptsEveryOrphanAlthoughANodeKeepsRestarting(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	var names []string
 	for index := range scannedRoomCount {

@@ -39,6 +39,7 @@ func cutOffWithoutGateway(c *cluster, side []*process, hiddenClients []*client, 
 }
 
 func TestMediaContinuesOnANodeThatHasLostTheStoreEveryGatewayAndEveryNode(t *testing.T) {
+	t.Parallel()
 	for name, applyFault := range map[string]func(*process){
 		"network outage": func(p *process) { p.SetIsolation(true, true) },
 		"pause":          func(p *process) { p.SetPaused(true) },
@@ -66,6 +67,7 @@ func TestMediaContinuesOnANodeThatHasLostTheStoreEveryGatewayAndEveryNode(t *tes
 }
 
 func TestRemovalIsPendingWhileStandbysWithoutAGatewayServeTheMember(t *testing.T) {
+	t.Parallel()
 	c, clients, _ := startAudioCall(t, controltest.Options{ZoneCount: 3})
 	standbys := c.ListStandbys(room)
 	cutOffWithoutGateway(c, standbys, clients, false)

@@ -12,6 +12,7 @@ import (
 const maxSessionID = 1 << 52
 
 func TestRejoinKeepsTheSessionUntilTheAnswerOrALeave(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 2)
 	owner, _ := c.GetRoles(room)
@@ -33,6 +34,7 @@ func TestRejoinKeepsTheSessionUntilTheAnswerOrALeave(t *testing.T) {
 
 // The first successor dies before it has replicated its ICE restart, which may have reached the clients.
 func TestGenerationsPassThoseOfEveryEarlierOwner(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 5})
 	clients := c.StartRoom(room, 2)
 	initialGeneration := clients[0].GetGeneration()
@@ -50,6 +52,7 @@ func TestGenerationsPassThoseOfEveryEarlierOwner(t *testing.T) {
 }
 
 func TestLeaveWaitsForTheClaimAfterAnAbortedMove(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 2)
 	owner, first := c.GetRoles(room)

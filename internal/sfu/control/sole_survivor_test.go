@@ -10,6 +10,7 @@ import (
 )
 
 func TestEchoedMessagesSurviveOnAStandbyThatIsTheOnlyProcessLeft(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := startMixedRoom(c, 0)
 	sender, absent := clients[0], clients[1]
@@ -37,6 +38,7 @@ func TestEchoedMessagesSurviveOnAStandbyThatIsTheOnlyProcessLeft(t *testing.T) {
 
 // The survivor is paused beyond its grant. The owner then echoes without it, unless the store is down.
 func TestOutdatedStandbyDeliversEveryEchoedMessage(t *testing.T) {
+	t.Parallel()
 	for _, isStoreDown := range []bool{false, true} {
 		t.Run(fmt.Sprint("store down ", isStoreDown), func(t *testing.T) {
 			c := controltest.New(t, controltest.Options{NodeCount: 3})
@@ -70,6 +72,7 @@ func TestOutdatedStandbyDeliversEveryEchoedMessage(t *testing.T) {
 
 // The first standby takes over beyond a partition, while the owner echoes with the second. Both then hang, and only the second returns.
 func TestStandbyThatTookOverBeyondAPartitionDeliversTheOwnersLaterMessages(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 4})
 	clients := startMixedRoom(c, 1)
 	sender, absent := clients[1], clients[2]

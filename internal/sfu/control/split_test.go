@@ -42,6 +42,7 @@ func reportSilence(c *cluster, gateway *process, clients []*client, duration tim
 }
 
 func TestMinorityTakesNoRoomFromLiveOwner(t *testing.T) {
+	t.Parallel()
 	for _, zoneCount := range []int{2, 3} {
 		t.Run(fmt.Sprintf("%d zones", zoneCount), func(t *testing.T) {
 			c := controltest.New(t, controltest.Options{NodeCount: zoneCount, ZoneCount: zoneCount, GatewayCount: 3})
@@ -58,6 +59,7 @@ func TestMinorityTakesNoRoomFromLiveOwner(t *testing.T) {
 }
 
 func TestStoresSidePrevailsAfterMinorityHasTakenItsClients(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{ZoneCount: 3})
 	clients := startMixedRoom(c, 4)
 	// The owner cannot take this client back.
@@ -88,6 +90,7 @@ func TestStoresSidePrevailsAfterMinorityHasTakenItsClients(t *testing.T) {
 }
 
 func TestNewcomerBeyondPartitionClaimsNoLiveRoom(t *testing.T) {
+	t.Parallel()
 	for _, isReset := range []bool{false, true} {
 		t.Run(fmt.Sprintf("reset: %t", isReset), func(t *testing.T) {
 			c := controltest.New(t, controltest.Options{NodeCount: 6, ZoneCount: 2})
@@ -109,6 +112,7 @@ func TestNewcomerBeyondPartitionClaimsNoLiveRoom(t *testing.T) {
 }
 
 func TestOwnerLearnsOfClaimFromBeyondPartition(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 1, GatewayCount: 2})
 	var clients []*client
 	for range 2 {
@@ -132,6 +136,7 @@ func TestOwnerLearnsOfClaimFromBeyondPartition(t *testing.T) {
 }
 
 func TestMinorityTakesNoRoomWithoutMediaAfterResets(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{ZoneCount: 3})
 	startMixedRoom(c, 0)
 	cutOffStandby(c, true)

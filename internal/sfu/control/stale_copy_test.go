@@ -46,6 +46,7 @@ func checkRevocationAfterHoldersReturn(t *testing.T, c *cluster, holders []*proc
 }
 
 func TestScanAdoptsNoStaleCopyWhileTheLastHoldersArePaused(t *testing.T) {
+	t.Parallel()
 	for _, pauseDuration := range []time.Duration{2 * time.Minute, 9 * time.Minute} {
 		t.Run(fmt.Sprint("pause of ", pauseDuration), func(t *testing.T) {
 			c, holders := restoreStaleCopy(t)
@@ -57,6 +58,7 @@ func TestScanAdoptsNoStaleCopyWhileTheLastHoldersArePaused(t *testing.T) {
 }
 
 func TestStaleCopyIsNotListedWhileTheLastHoldersArePaused(t *testing.T) {
+	t.Parallel()
 	c, holders := restoreStaleCopy(t)
 	c.Loop.RunFor(20 * time.Second)
 	if committed, err := readThroughGateway(c, c.Gateways[0]); err == nil || err.Code != protocol.ErrorUnavailable {
@@ -69,6 +71,7 @@ func TestStaleCopyIsNotListedWhileTheLastHoldersArePaused(t *testing.T) {
 }
 
 func TestScanAdoptsAStaleCopyWhoseLastHoldersHaveExited(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		isRestarted bool
 		timeout     time.Duration
@@ -91,6 +94,7 @@ func TestScanAdoptsAStaleCopyWhoseLastHoldersHaveExited(t *testing.T) {
 }
 
 func TestRevocationSurvivesAJoinWhileTheLastHoldersArePaused(t *testing.T) {
+	t.Parallel()
 	c, holders := restoreStaleCopy(t)
 	c.NewClient(room).Start()
 	c.Loop.RunFor(30 * time.Second)

@@ -54,6 +54,7 @@ func checkRoomStaysEnded(t *testing.T, c *cluster, image *memstore.Database, mem
 }
 
 func TestRemovalPrevailsOverAnOwnerThatWasPausedBeyondTheRetention(t *testing.T) {
+	t.Parallel()
 	for _, wakesBeforeLoss := range []bool{false, true} {
 		t.Run(fmt.Sprint("wakesBeforeLoss ", wakesBeforeLoss), func(t *testing.T) {
 			t.Parallel()
@@ -70,6 +71,7 @@ func TestRemovalPrevailsOverAnOwnerThatWasPausedBeyondTheRetention(t *testing.T)
 }
 
 func TestEndPrevailsOverAnOwnerThatWasPausedBeyondTheRetention(t *testing.T) {
+	t.Parallel()
 	c, member, owner := endRoomBesidePausedOwner(t, "end")
 	c.Loop.RunFor(roster.Retention + 2*time.Minute)
 	resetAllConnections(c, owner)
@@ -88,6 +90,7 @@ func restartOtherNodes(c *cluster, excluded *process) {
 }
 
 func TestRemovalPrevailsOverAnOwnerThatWasPausedDuringARollingRestart(t *testing.T) {
+	t.Parallel()
 	c, member, owner := endRoomBesidePausedOwner(t, "remove", "end")
 	restartOtherNodes(c, owner)
 	resetAllConnections(c, owner)
@@ -95,6 +98,7 @@ func TestRemovalPrevailsOverAnOwnerThatWasPausedDuringARollingRestart(t *testing
 }
 
 func TestEndPrevailsOverTheCopyOfADismissedOwnerAfterARollingRestart(t *testing.T) {
+	t.Parallel()
 	c, member, owner := endRoomBesidePausedOwner(t, "end")
 	resetAllConnections(c, owner)
 	owner.SetPaused(false)
@@ -118,6 +122,7 @@ func TestEndPrevailsOverAPausedOwnerAfterALaterMeetingHasExpired(t *testing.T) {
 }
 
 func TestCopiesOfAnEndedRoomExpireOnceItsDroppedOwnerIsDismissedOrRetired(t *testing.T) {
+	t.Parallel()
 	for _, isRetired := range []bool{false, true} {
 		t.Run(fmt.Sprint("isRetired ", isRetired), func(t *testing.T) {
 			t.Parallel()
@@ -139,6 +144,7 @@ func TestCopiesOfAnEndedRoomExpireOnceItsDroppedOwnerIsDismissedOrRetired(t *tes
 }
 
 func TestCopyOfAnEarlierMeetingKeepsNoMemberOfARolledBackStore(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	checkOperationCode(t, c, "end", c.StartRoom(room, 2)[0], "")
 	c.Loop.RunFor(5 * time.Second)

@@ -9,6 +9,7 @@ import (
 
 // The model's client answers the standby within 40 ms. At a round trip of 400 ms, those are responses to earlier checks.
 func TestResponsesSoonerThanARoundTripCauseNoTakeover(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	member := c.NewClient(room)
 	member.ReportedRoundTrip = 400 * time.Millisecond

@@ -24,6 +24,7 @@ func restoreFromSurvivor(c *cluster, survivor *process) {
 }
 
 func TestStandbyKeepsItsCopyCurrentAfterADrainingHolderHasSentALaterOne(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 4})
 	member := c.StartRoom(room, 1)[0]
 	c.Loop.RunFor(time.Second)
@@ -55,6 +56,7 @@ func TestStandbyKeepsItsCopyCurrentAfterADrainingHolderHasSentALaterOne(t *testi
 }
 
 func TestStandbyGetsARevocationWhoseReplicationWasLost(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	departed := c.StartRoom(room, 2)[0]
 	departed.Leave()

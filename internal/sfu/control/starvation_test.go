@@ -23,6 +23,7 @@ func starveNode(c *cluster, node *process, random *rand.Rand) {
 }
 
 func TestStarvedNodesCauseFewTakeoversAndNoRejoin(t *testing.T) {
+	t.Parallel()
 	const nodeCount, roomCount = 9, 36
 	for _, starvedCount := range []int{3, nodeCount} {
 		t.Run(fmt.Sprintf("%d starved", starvedCount), func(t *testing.T) {
@@ -45,6 +46,7 @@ func TestStarvedNodesCauseFewTakeoversAndNoRejoin(t *testing.T) {
 }
 
 func TestNearlyFullClusterMovesNoRefusedRoom(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 2, MaxParticipants: 100})
 	for index := range 40 {
 		c.StartRoom(fmt.Sprint(index), 2)

@@ -8,6 +8,7 @@ import (
 )
 
 func TestSignallingOnlyMemberNeedsNoProtection(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	c.StartRoom(room, 2)
 	bot := c.NewClient(room)

@@ -12,6 +12,7 @@ import (
 
 // Every store disk is replaced by one from before a wipe that no running process has seen.
 func TestDisksFromBeforeAWipeAreNoticedDespiteAHigherRevision(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	earlier := memstore.New()
 	earlier.ID, c.Database.ID = 1, 2

@@ -11,6 +11,7 @@ import (
 )
 
 func TestNodeWithoutStoreGivesUpItsRooms(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 2)
 	owner, firstStandby := c.GetRoles(room)
@@ -33,6 +34,7 @@ func TestNodeWithoutStoreGivesUpItsRooms(t *testing.T) {
 }
 
 func TestRoomWithoutStandbyLeavesNodeWithoutStore(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 2)
 	owner, _ := c.GetRoles(room)
@@ -48,6 +50,7 @@ func TestRoomWithoutStandbyLeavesNodeWithoutStore(t *testing.T) {
 }
 
 func TestStoreOutageMovesNoRoom(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 2)
 	owner, _ := c.GetRoles(room)
@@ -67,6 +70,7 @@ func TestStoreOutageMovesNoRoom(t *testing.T) {
 }
 
 func TestNodeWithoutStorePassesOnTheOnlyCopy(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	c.StartRoom(room, 1)[0].Leave()
 	c.Loop.RunFor(10 * time.Second)

@@ -10,6 +10,7 @@ import (
 
 // Neither takeover can use the store or a gateway.
 func TestSecondStandbyContinuesSessionsAfterTwoFaults(t *testing.T) {
+	t.Parallel()
 	for _, fault := range ownerFaults {
 		for _, delay := range []time.Duration{0, 100 * time.Millisecond, 300 * time.Millisecond, 2 * time.Second} {
 			t.Run(fmt.Sprintf("%s/%s apart", fault.name, delay), func(t *testing.T) {
@@ -44,6 +45,7 @@ func TestSecondStandbyContinuesSessionsAfterTwoFaults(t *testing.T) {
 
 // The owner dies at each step of replacing a draining standby, for a client that answers no offer meanwhile.
 func TestReplacingStandbyKeepsEveryClientProtected(t *testing.T) {
+	t.Parallel()
 	for delay := time.Duration(0); delay < 2*time.Second; delay += 70 * time.Millisecond {
 		c := controltest.New(t, controltest.Options{NodeCount: 5})
 		clients := c.StartRoom(room, 3)
@@ -60,6 +62,7 @@ func TestReplacingStandbyKeepsEveryClientProtected(t *testing.T) {
 }
 
 func TestRevokedHandoverIsIgnored(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 4})
 	clients := c.StartRoom(room, 2)
 	owner, paused := c.GetRoles(room)

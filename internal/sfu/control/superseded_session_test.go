@@ -9,6 +9,7 @@ import (
 )
 
 func TestRequestsDuringRejoinKeepTheSupersededSession(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 2)
 	owner, _ := c.GetRoles(room)

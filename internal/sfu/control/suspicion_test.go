@@ -9,6 +9,7 @@ import (
 )
 
 func TestFaultyStandbyTakesNothing(t *testing.T) {
+	t.Parallel()
 	for _, fault := range ownerFaults {
 		for _, duration := range []time.Duration{400 * time.Millisecond, 2 * time.Second, 8 * time.Second} {
 			t.Run(fmt.Sprintf("%s/%s", fault.name, duration), func(t *testing.T) {
@@ -31,6 +32,7 @@ func TestFaultyStandbyTakesNothing(t *testing.T) {
 }
 
 func TestWitnessPreventsTakeoverWhenOnlyTheStandbyLostTheOwner(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 3)
 	owner, standby := c.GetRoles(room)
@@ -45,6 +47,7 @@ func TestWitnessPreventsTakeoverWhenOnlyTheStandbyLostTheOwner(t *testing.T) {
 }
 
 func TestStandbyThatCannotReachClientsTakesNothing(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	c.StartRoom(room, 3)
 	owner, _ := c.GetRoles(room)
@@ -59,6 +62,7 @@ func TestStandbyThatCannotReachClientsTakesNothing(t *testing.T) {
 }
 
 func TestOwnerThatLosesOnlyItsClientsIsReplacedAndAvoided(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 3)
 	c.Loop.RunFor(time.Second)
@@ -74,6 +78,7 @@ func TestOwnerThatLosesOnlyItsClientsIsReplacedAndAvoided(t *testing.T) {
 }
 
 func TestOwnerWhoseMediaReachesNoClientIsReplaced(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 2)
 	c.Loop.RunFor(time.Second)
@@ -85,6 +90,7 @@ func TestOwnerWhoseMediaReachesNoClientIsReplaced(t *testing.T) {
 }
 
 func TestOutageOfEveryClientMovesNoRoom(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 3)
 	for duration := 100 * time.Millisecond; duration < 8*time.Second; duration = duration * 3 / 2 {
@@ -99,6 +105,7 @@ func TestOutageOfEveryClientMovesNoRoom(t *testing.T) {
 }
 
 func TestCutOffGatewayMovesNoRoom(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 4)
 	owner, standby := c.GetRoles(room)
@@ -110,6 +117,7 @@ func TestCutOffGatewayMovesNoRoom(t *testing.T) {
 }
 
 func TestNeedlessTakeoverDampsTheNext(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 2)
 	for range 3 {
@@ -126,6 +134,7 @@ func TestNeedlessTakeoverDampsTheNext(t *testing.T) {
 }
 
 func TestSlowOwnerGetsLongerTimeout(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	c.StartRoom(room, 2)
 	owner, _ := c.GetRoles(room)

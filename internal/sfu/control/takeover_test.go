@@ -11,6 +11,7 @@ import (
 )
 
 func TestStandbyContinuesSessionsAfterOwnerFault(t *testing.T) {
+	t.Parallel()
 	for _, fault := range ownerFaults {
 		for _, isStoreDown := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s/store down %t", fault.name, isStoreDown), func(t *testing.T) {
@@ -36,6 +37,7 @@ func TestStandbyContinuesSessionsAfterOwnerFault(t *testing.T) {
 }
 
 func TestRoomSurvivesSuccessiveFailures(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 3)
 	for range 6 {
@@ -52,6 +54,7 @@ func TestRoomSurvivesSuccessiveFailures(t *testing.T) {
 
 // A hung node keeps its sockets open, a newcomer arrives, and the node wakes after 20 s.
 func TestResumedOwnerServesNoSecondCopy(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 3)
 	owner, standby := c.GetRoles(room)
@@ -69,6 +72,7 @@ func TestResumedOwnerServesNoSecondCopy(t *testing.T) {
 }
 
 func TestLostMessagesAreRepaired(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 4)
 	owner, standby := c.GetRoles(room)
@@ -88,6 +92,7 @@ func TestLostMessagesAreRepaired(t *testing.T) {
 }
 
 func TestClientsRejoinWithinOneSecondWhenEveryHolderFails(t *testing.T) {
+	t.Parallel()
 	for _, fault := range ownerFaults {
 		t.Run(fault.name, func(t *testing.T) {
 			c := controltest.New(t, controltest.Options{NodeCount: 5})
@@ -117,6 +122,7 @@ func TestClientsRejoinWithinOneSecondWhenEveryHolderFails(t *testing.T) {
 
 // The owner dies at each step of a join: commit, offer, answer, ICE restart and standby check.
 func TestCrashAtEveryStepOfJoin(t *testing.T) {
+	t.Parallel()
 	for delay := time.Duration(0); delay < 300*time.Millisecond; delay += 3 * time.Millisecond {
 		c := controltest.New(t, controltest.Options{})
 		clients := c.StartRoom(room, 2)
@@ -136,6 +142,7 @@ func TestCrashAtEveryStepOfJoin(t *testing.T) {
 
 // The second node dies at each step of the standby's replacement.
 func TestCrashAtEveryStepOfReplacingStandby(t *testing.T) {
+	t.Parallel()
 	for delay := time.Duration(0); delay < 400*time.Millisecond; delay += 5 * time.Millisecond {
 		c := controltest.New(t, controltest.Options{NodeCount: 4})
 		clients := c.StartRoom(room, 2)
@@ -155,6 +162,7 @@ func TestCrashAtEveryStepOfReplacingStandby(t *testing.T) {
 
 // The new owner dies at each step of adding its own standby, for a client that answers slowly.
 func TestSecondCrashBeforeProtectionNeedsNoRejoin(t *testing.T) {
+	t.Parallel()
 	for delay := 20 * time.Millisecond; delay < 900*time.Millisecond; delay += 15 * time.Millisecond {
 		c := controltest.New(t, controltest.Options{NodeCount: 4})
 		clients := c.StartRoom(room, 2)
@@ -170,6 +178,7 @@ func TestSecondCrashBeforeProtectionNeedsNoRejoin(t *testing.T) {
 }
 
 func TestStandbyIsInAnotherZone(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 6, ZoneCount: 3})
 	var clients []*client
 	for index := range 12 {
@@ -189,6 +198,7 @@ func TestStandbyIsInAnotherZone(t *testing.T) {
 // The standby takes over without the store, issues a session and acknowledges
 // data, and dies. The old owner never heard of it, and keeps the room.
 func TestOwnerOutlivesUncommittedSuccessor(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 4})
 	clients := c.StartRoom(room, 2)
 	owner, standby := c.GetRoles(room)
@@ -216,6 +226,7 @@ func TestOwnerOutlivesUncommittedSuccessor(t *testing.T) {
 }
 
 func TestStandbyReturnsToAnotherZoneAfterItsOutage(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 4, ZoneCount: 2})
 	clients := c.StartRoom(room, 2)
 	owner, _ := c.GetRoles(room)
@@ -234,6 +245,7 @@ func TestStandbyReturnsToAnotherZoneAfterItsOutage(t *testing.T) {
 }
 
 func TestOwnerThatWasNeverToldFindsItselfFenced(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 2)
 	owner, standby := c.GetRoles(room)

@@ -7,6 +7,7 @@ import (
 )
 
 func TestSecondStandbyStartsAfterTheTransportSequenceOfTheFirst(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 4})
 	member := c.StartRoom(room, 2)[0]
 	var sequences []uint16

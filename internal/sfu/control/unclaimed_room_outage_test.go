@@ -28,6 +28,7 @@ func failOverWithoutStore(t *testing.T, gatewayIndex int) (c *cluster, clients [
 }
 
 func TestCallContinuesAfterClientOutageAtAnUnclaimedOwner(t *testing.T) {
+	t.Parallel()
 	for gatewayIndex := range 2 {
 		for _, isSignallingBlocked := range []bool{false, true} {
 			t.Run(fmt.Sprintf("gateway %d, signalling blocked %t", gatewayIndex, isSignallingBlocked), func(t *testing.T) {
@@ -48,6 +49,7 @@ func TestCallContinuesAfterClientOutageAtAnUnclaimedOwner(t *testing.T) {
 }
 
 func TestMembersResumeAtAnUnclaimedOwnerAfterAllMediaHasEnded(t *testing.T) {
+	t.Parallel()
 	for gatewayIndex := range 2 {
 		t.Run(fmt.Sprintf("gateway %d", gatewayIndex), func(t *testing.T) {
 			c, clients := failOverWithoutStore(t, gatewayIndex)
@@ -80,6 +82,7 @@ func checkResumeIsAccepted(t *testing.T, c *cluster, member *client, sessionID u
 }
 
 func TestUnclaimedOwnerConfirmsNoResumeAfterItsClientHasChangedSides(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 2, ZoneCount: 1, GatewayCount: 3})
 	leaving := startClientAt(c, c.Gateways[0], true, false)
 	c.Loop.RunFor(3 * time.Second)
@@ -91,6 +94,7 @@ func TestUnclaimedOwnerConfirmsNoResumeAfterItsClientHasChangedSides(t *testing.
 }
 
 func TestUnclaimedOwnerConfirmsNoResumeAfterItsClientHasChangedSidesSilently(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 2, ZoneCount: 1, GatewayCount: 3})
 	leaving := startClientAt(c, c.Gateways[0], true, false)
 	c.Loop.RunFor(3 * time.Second)
@@ -104,6 +108,7 @@ func TestUnclaimedOwnerConfirmsNoResumeAfterItsClientHasChangedSidesSilently(t *
 }
 
 func TestMembersResumeAtAnUnclaimedOwnerAfterOneClientHasQuit(t *testing.T) {
+	t.Parallel()
 	c, clients := failOverWithoutStore(t, 1)
 	c.Loop.RunFor(7 * time.Second)
 	clients[0].IsOffline, clients[1].IsOffline = true, true
@@ -122,6 +127,7 @@ func killStandbysAndStore(c *cluster) {
 }
 
 func TestCallContinuesAfterClientOutageAtAnOwnerWithoutStandbysAndStore(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{ZoneCount: 3})
 	clients := c.StartRoom(room, 2)
 	killStandbysAndStore(c)
@@ -131,6 +137,7 @@ func TestCallContinuesAfterClientOutageAtAnOwnerWithoutStandbysAndStore(t *testi
 }
 
 func TestSupersededOwnerConfirmsNoClientThatWasOfflineAtTheTakeover(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{0, 3 * time.Second} {
 		t.Run(delay.String(), func(t *testing.T) {
 			c := controltest.New(t, controltest.Options{ZoneCount: 3})
@@ -147,6 +154,7 @@ func TestSupersededOwnerConfirmsNoClientThatWasOfflineAtTheTakeover(t *testing.T
 }
 
 func TestUnclaimedOwnerKeepsItsRoomThroughTwoClientOutages(t *testing.T) {
+	t.Parallel()
 	c, clients := failOverWithoutStore(t, 0)
 	for index, seconds := range []int{1, 3, 10, 15} {
 		for _, member := range clients {
@@ -158,6 +166,7 @@ func TestUnclaimedOwnerKeepsItsRoomThroughTwoClientOutages(t *testing.T) {
 }
 
 func TestMemberWithoutMediaResumesAtAnOwnerWithoutStandbysAndStore(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{ZoneCount: 3})
 	clients := startMixedRoom(c, 0)
 	killStandbysAndStore(c)
@@ -165,6 +174,7 @@ func TestMemberWithoutMediaResumesAtAnOwnerWithoutStandbysAndStore(t *testing.T)
 }
 
 func TestCallContinuesAfterAClientOutageThatBeginsAtTheFailover(t *testing.T) {
+	t.Parallel()
 	c, clients := failOverWithoutStore(t, 1)
 	clients[0].IsOffline, clients[1].IsOffline = true, true
 	c.Loop.RunFor(24 * time.Second)
@@ -172,6 +182,7 @@ func TestCallContinuesAfterAClientOutageThatBeginsAtTheFailover(t *testing.T) {
 }
 
 func TestClientsReturnFromAnOutageThatBeginsAtTheFailover(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct{ nodeCount, zoneCount, returningCount int }{{2, 2, 5}, {4, 2, 3}, {4, 2, 2}, {3, 3, 5}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			c := controltest.New(t, controltest.Options{NodeCount: test.nodeCount, ZoneCount: test.zoneCount})
@@ -206,6 +217,7 @@ func TestClientsReturnFromAnOutageThatBeginsAtTheFailover(t *testing.T) {
 
 // The clients keep their sessions at the second standby, which has the store, and lose their paths to the first.
 func TestUnclaimedOwnerConfirmsNoClientThatHasFollowedItsStandby(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{ZoneCount: 3})
 	clients := c.StartRoom(room, 2)
 	moveToGateway(c, clients, c.Gateways[0])
@@ -223,6 +235,7 @@ func TestUnclaimedOwnerConfirmsNoClientThatHasFollowedItsStandby(t *testing.T) {
 }
 
 func TestCallContinuesAfterAClientOutageThatBeginsAtTheLossOfTheStandbys(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{ZoneCount: 3})
 	clients := c.StartRoom(room, 2)
 	clients[0].IsOffline, clients[1].IsOffline = true, true
@@ -233,6 +246,7 @@ func TestCallContinuesAfterAClientOutageThatBeginsAtTheLossOfTheStandbys(t *test
 
 // The previous owner takes the call back without the clients that are offline.
 func TestUnclaimedOwnerConfirmsNoClientThatWasOfflineWhenTheOthersWereTakenBack(t *testing.T) {
+	t.Parallel()
 	for _, outageDelay := range []time.Duration{-2 * time.Second, 1500 * time.Millisecond, 5 * time.Second} {
 		for gatewayIndex := range 2 {
 			t.Run(fmt.Sprintf("outage after %s, gateway %d", outageDelay, gatewayIndex), func(t *testing.T) {
@@ -257,6 +271,7 @@ func TestUnclaimedOwnerConfirmsNoClientThatWasOfflineWhenTheOthersWereTakenBack(
 }
 
 func TestClientsReturnFromOverlappingOutagesAtAnUnclaimedOwner(t *testing.T) {
+	t.Parallel()
 	for gatewayIndex := range 2 {
 		for _, isSignallingBlocked := range []bool{false, true} {
 			t.Run(fmt.Sprintf("gateway %d, signalling blocked %t", gatewayIndex, isSignallingBlocked), func(t *testing.T) {
@@ -283,6 +298,7 @@ func TestClientsReturnFromOverlappingOutagesAtAnUnclaimedOwner(t *testing.T) {
 }
 
 func TestMemberResumesAtAnUnclaimedOwnerAfterTheLastSenderHasQuit(t *testing.T) {
+	t.Parallel()
 	c, clients := failOverWithoutStore(t, 1)
 	c.Loop.RunFor(7 * time.Second)
 	clients[0].IsOffline = true
@@ -295,6 +311,7 @@ func TestMemberResumesAtAnUnclaimedOwnerAfterTheLastSenderHasQuit(t *testing.T) 
 
 // The last sender closes its connection and stops its media at the standby, as one that quits does.
 func TestUnclaimedOwnerConfirmsNoClientThatWasOfflineWhenTheLastSenderChangedSides(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 2, ZoneCount: 1, GatewayCount: 3})
 	sender, offline := startClientAt(c, c.Gateways[0], true, false), startClientAt(c, c.Gateways[0], true, false)
 	c.Loop.RunFor(3 * time.Second)

@@ -30,6 +30,7 @@ func checkNoResumeAfterLeave(t *testing.T, c *cluster, leaving *client) {
 }
 
 func TestUnclaimedOwnerConfirmsNoResumeAfterALeaveAtThePreviousOwner(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		nodeCount, otherCount, otherGatewayIndex int
 		isReset, isSignallingOnly                bool
@@ -57,6 +58,7 @@ func TestUnclaimedOwnerConfirmsNoResumeAfterALeaveAtThePreviousOwner(t *testing.
 }
 
 func TestUnclaimedOwnerWithMostNodesConfirmsNoResumeAfterALeave(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 3, ZoneCount: 3})
 	leaving := startClientAt(c, c.Gateways[1], true, true)
 	c.Loop.RunFor(3 * time.Second)
@@ -70,6 +72,7 @@ func TestUnclaimedOwnerWithMostNodesConfirmsNoResumeAfterALeave(t *testing.T) {
 
 // Gateways[0] reaches only the previous owner, so only Gateways[1] learns of the claim.
 func TestOwnerWithoutStandbysAndStoreLearnsOfAClaimFromAnotherGateway(t *testing.T) {
+	t.Parallel()
 	for _, hasGatewayReset := range []bool{false, true} {
 		t.Run(fmt.Sprintf("gateway reset %t", hasGatewayReset), func(t *testing.T) {
 			c := controltest.New(t, controltest.Options{NodeCount: 3})

@@ -34,11 +34,13 @@ func joinExistingRooms(c *cluster) (clients []*client) {
 }
 
 func TestExistingRoomAdmitsMemberBesideANodeThatHasPausedOnce(t *testing.T) {
+	t.Parallel()
 	c, _ := startClusterWithUnreliableNode(t)
 	waitForMedia(t, c, 20*time.Second, joinExistingRooms(c))
 }
 
 func TestCrashOverloadsNoPeerBesideANodeThatHasPausedOnce(t *testing.T) {
+	t.Parallel()
 	c, _ := startClusterWithUnreliableNode(t)
 	c.Nodes[1].Kill()
 	c.Loop.RunFor(20 * time.Second)
@@ -49,6 +51,7 @@ func TestCrashOverloadsNoPeerBesideANodeThatHasPausedOnce(t *testing.T) {
 
 // Both further pauses fall within the two minutes for which the node reports IsUnreliable.
 func TestRefusedJoinsMoveNoCallToANodeThatPausesRepeatedly(t *testing.T) {
+	t.Parallel()
 	c, clients := startClusterWithUnreliableNode(t)
 	takeoverCount := c.CountTakeovers()
 	for range 2 {
@@ -62,6 +65,7 @@ func TestRefusedJoinsMoveNoCallToANodeThatPausesRepeatedly(t *testing.T) {
 }
 
 func TestExistingRoomAdmitsMemberTwoMinutesAfterANodeHasPaused(t *testing.T) {
+	t.Parallel()
 	c, clients := startClusterWithUnreliableNode(t)
 	c.Loop.RunFor(110 * time.Second)
 	waitForMedia(t, c, 10*time.Second, joinExistingRooms(c))
@@ -79,6 +83,7 @@ func sumStandbyEpochs(c *cluster) (sum int) {
 }
 
 func TestUnreliableNodeKeepsOnlyTheStandbyDutyThatItsPeersCannotCarry(t *testing.T) {
+	t.Parallel()
 	c, _ := startClusterWithUnreliableNode(t)
 	expectedSum := sumStandbyEpochs(c)
 	c.Loop.RunFor(30 * time.Second)
@@ -94,6 +99,7 @@ func TestUnreliableNodeKeepsOnlyTheStandbyDutyThatItsPeersCannotCarry(t *testing
 }
 
 func TestUnreliableNodeThatReachesNoClientGetsNoStandbyDuty(t *testing.T) {
+	t.Parallel()
 	c, _ := startLoadedCluster(t, controltest.Options{}, 40)
 	c.Nodes[0].IsMediaBlocked = true
 	pauseNode(c, c.Nodes[0], takeoverPauseDuration)
@@ -104,6 +110,7 @@ func TestUnreliableNodeThatReachesNoClientGetsNoStandbyDuty(t *testing.T) {
 }
 
 func TestPauseOfAnUnreliableNodeAfterACrashCausesNoRejoin(t *testing.T) {
+	t.Parallel()
 	c, clients := startClusterWithUnreliableNode(t)
 	c.Nodes[1].Kill()
 	c.Loop.RunFor(20 * time.Second)
@@ -113,6 +120,7 @@ func TestPauseOfAnUnreliableNodeAfterACrashCausesNoRejoin(t *testing.T) {
 }
 
 func TestExistingRoomsAdmitMembersBesideAPausedNodeOfAnOwnersZone(t *testing.T) {
+	t.Parallel()
 	expectedfailure.Mark(t, "the first standby must be in another zone, so only a move of calls to the unreliable node would free capacity")
 	c, _ := startLoadedCluster(t, controltest.Options{NodeCount: 4, ZoneCount: 2}, 55)
 	pauseNode(c, c.Nodes[0], takeoverPauseDuration)

@@ -17,6 +17,7 @@ func expectBalance(t *testing.T, label string, counts []int, maxDifference int) 
 }
 
 func TestRoomsAreAssignedToWorkersByLoad(t *testing.T) {
+	t.Parallel()
 	const roomSize = 6
 	c := controltest.New(t, controltest.Options{NodeCount: 2, WorkerCount: 4})
 	clients := startSurge(c, "", slices.Repeat([]int{roomSize}, 48), time.Second, false)
@@ -33,6 +34,7 @@ func TestRoomsAreAssignedToWorkersByLoad(t *testing.T) {
 }
 
 func TestLightLoadUsesFewWorkers(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 1, WorkerCount: 16})
 	waitForMedia(t, c, 10*time.Second, startSurge(c, "", slices.Repeat([]int{2}, 80), time.Second, false))
 	if actual := c.Nodes[0].Workers.CountSessions(false); slices.Max(actual[5:]) != 0 || slices.Min(actual[:5]) == 0 {
@@ -41,6 +43,7 @@ func TestLightLoadUsesFewWorkers(t *testing.T) {
 }
 
 func TestSizeHintReservesWorker(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 1, WorkerCount: 2})
 	first := c.NewClient("hinted")
 	first.Claims.SizeHint = 30
@@ -52,6 +55,7 @@ func TestSizeHintReservesWorker(t *testing.T) {
 }
 
 func TestLargeRoomIsSpreadOnOwnerAndStandby(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 2, WorkerCount: 4})
 	clients := c.StartRoom(room, 200)
 	c.Loop.RunFor(5 * time.Second)
@@ -66,6 +70,7 @@ func TestLargeRoomIsSpreadOnOwnerAndStandby(t *testing.T) {
 }
 
 func TestBurstOfJoinsIsPacedOnlyOnBusyNode(t *testing.T) {
+	t.Parallel()
 	const burstCount = 200
 	for cpuPerSession, isPaced := range map[float64]bool{0: false, 0.0012: true} {
 		c := controltest.New(t, controltest.Options{NodeCount: 1, WorkerCount: 1})
@@ -86,6 +91,7 @@ func TestBurstOfJoinsIsPacedOnlyOnBusyNode(t *testing.T) {
 }
 
 func TestRoomLargerThanItsNodeIsRefused(t *testing.T) {
+	t.Parallel()
 	const workerCount, expected = 2, 2 * placement.DefaultParticipantsPerWorker
 	c := controltest.New(t, controltest.Options{NodeCount: 1, WorkerCount: workerCount})
 	clients := startSurge(c, "", []int{expected + 20}, time.Second, true)

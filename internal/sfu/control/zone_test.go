@@ -9,6 +9,7 @@ import (
 )
 
 func TestRoomHasTwoStandbysAndTheFirstInAnotherZone(t *testing.T) {
+	t.Parallel()
 	for _, options := range []controltest.Options{{NodeCount: 3, ZoneCount: 2}, {NodeCount: 4, ZoneCount: 3}, {NodeCount: 25, ZoneCount: 2}} {
 		c := controltest.New(t, options)
 		for index := range 6 {
