@@ -37,6 +37,12 @@ linters:
             - github.com/curvato/steadycall/protocol
             - github.com/curvato/steadycall/internal/platform
             - github.com/curvato/steadycall/internal/media
+        media-layers:
+          files: ["**/internal/media/**", "!**/internal/media/forwarder/**", "!$test"]
+          deny: [{pkg: github.com/curvato/steadycall/internal/media/forwarder, desc: nothing points back to a room or participant}]
+        ingest:
+          files: ["**/internal/media/{capture,connection,frames,ingest,shedding,sizelimit,transmit}/**", "!$test"]
+          deny: [{pkg: github.com/curvato/steadycall/internal/media/egress, desc: a track knows its tiles only as an Audience}]
         transport:
           list-mode: lax
           files: ["**/internal/transport/**", "!$test"]

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/curvato/steadycall/internal/media/ingest"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/platform/sliceutil"
 )
 
 // maxAudibleCount is the number of sources that compete for each receiver's audio
@@ -12,29 +14,44 @@ import (
 const maxAudibleCount = 8
 
 // audibleSet holds the loudest sources of a room, whose frames are offered to every receiver.
+// It is the room's ingest.AudioSink.
 type audibleSet struct {
-	sources []*microphone
+	room    *Room
+	sources []*ingest.Microphone
 }
 
 // admitSource reports whether an audible source is in the set, which it enters in place of a silent or quieter one.
-func (s *audibleSet) admitSource(now eventloop.Time, source *microphone) bool {
+func (s *audibleSet) admitSource(now eventloop.Time, source *ingest.Microphone) bool {
 	if slices.Contains(s.sources, source) {
 		return true
 	}
 	if len(s.sources) == maxAudibleCount {
-		quietest := slices.MinFunc(s.sources, func(first, second *microphone) int {
-			return cmp.Or(cmp.Compare(first.getPriority(now), second.getPriority(now)), cmp.Compare(first.audibleTime, second.audibleTime))
+		quietest := slices.MinFunc(s.sources, func(first, second *ingest.Microphone) int {
+			return cmp.Or(cmp.Compare(first.GetPriority(now), second.GetPriority(now)), cmp.Compare(first.AudibleTime, second.AudibleTime))
 		})
-		if source.getPriority(now) <= quietest.getPriority(now)+loudnessMargin {
+		if source.GetPriority(now) <= quietest.GetPriority(now)+ingest.LoudnessMargin {
 			return false
 		}
-		s.removeSource(quietest)
-		for _, receiver := range source.participant.room.participants {
-			receiver.audio.removeSource(quietest)
-		}
+		s.evictSource(quietest)
 	}
 	s.sources = append(s.sources, source)
 	return true
 }
 
-func (s *audibleSet) removeSource(source *microphone) { s.sources = removeElement(s.sources, source) }
+func (s *audibleSet) evictSource(source *ingest.Microphone) {
+	s.sources = sliceutil.RemoveElement(s.sources, source)
+	s.room.egress.RemoveAudioSource(source)
+}
+
+func (s *audibleSet) RemoveSource(source *ingest.Microphone) {
+	s.room.speakers.removeSource(source)
+	s.evictSource(source)
+}
+
+func (s *audibleSet) HandleSpeech(source *ingest.Microphone) { s.room.speakers.addSource(source) }
+
+func (s *audibleSet) HandleFrame(now eventloop.Time, source *ingest.Microphone, f *ingest.AudioFrame) {
+	if s.admitSource(now, source) {
+		s.room.egress.ForwardAudio(now, source, f)
+	}
+}

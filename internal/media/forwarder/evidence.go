@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/media/beacon"
+	"github.com/curvato/steadycall/internal/media/connection"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -49,7 +50,9 @@ type roomEvidence struct {
 }
 
 // SetProof takes the control loop's latest proof. Without one that rises, the clients of a silent room rejoin.
-func (r *Room) SetProof(proof beacon.Proof) { r.evidence.proof, r.evidence.updateTime = proof, 0 }
+func (r *Room) SetProof(proof beacon.Proof) {
+	r.evidence.proof, r.evidence.updateTime, r.egress.Ownership = proof, 0, proof.Ownership
+}
 
 // getSender returns the zero value for a member whose media is not expected.
 func (e *roomEvidence) getSender(memberID protocol.MemberID) beacon.Sender {
@@ -74,10 +77,10 @@ func (e *roomEvidence) getInput(memberID protocol.MemberID) memberInput {
 	if p == nil {
 		return e.remoteInputs[memberID]
 	}
-	state, source := &p.beacon, &p.uplink.microphone
-	input := memberInput{memberID: memberID, wasSpeaking: state.arrivalTime.Sub(source.speechTime) < speechHoldTime}
-	if state.arrivalTime.Sub(state.firstArrivalTime) >= minInputPeriod {
-		input.time = state.arrivalTime.Add(-source.getPresentDelay())
+	state, source := p.getClient(), &p.uplink.Microphone
+	input := memberInput{memberID: memberID, wasSpeaking: state.ArrivalTime.Sub(source.SpeechTime) < speechHoldTime}
+	if state.ArrivalTime.Sub(state.FirstArrivalTime) >= minInputPeriod {
+		input.time = state.ArrivalTime.Add(-source.GetPresentDelay())
 	}
 	return input
 }
@@ -101,10 +104,10 @@ func (e *roomEvidence) handlePartitionReport(partitionIndex int, inputs []member
 	if e.partitionTerms == nil {
 		e.partitionTerms, e.remoteInputs = map[int]beacon.Term{}, map[protocol.MemberID]memberInput{}
 	}
-	now, term := e.room.engine.loop.Now(), e.partitionTerms[partitionIndex]
+	now, term := e.room.engine.worker.Loop.Now(), e.partitionTerms[partitionIndex]
 	// The opening of a partition is no failure.
 	term.End = cmp.Or(term.End, now)
-	term.Extend(now, stallThreshold)
+	term.Extend(now, connection.StallThreshold)
 	e.partitionTerms[partitionIndex] = term
 	for _, input := range inputs {
 		if input.time >= e.remoteInputs[input.memberID].time {
@@ -115,12 +118,12 @@ func (e *roomEvidence) handlePartitionReport(partitionIndex int, inputs []member
 
 // refreshCache runs at the ticks of all the room's participants, and does its work at most twice in each interval.
 func (e *roomEvidence) refreshCache(now eventloop.Time) {
-	if now.Sub(e.updateTime) < tickInterval/2 {
+	if now.Sub(e.updateTime) < connection.TickInterval/2 {
 		return
 	}
 	engine := e.room.engine
-	e.runningTerm.Extend(now, stallThreshold)
-	e.inputTerm.Extend(engine.inputTime, maxInputGap)
+	e.runningTerm.Extend(now, connection.StallThreshold)
+	e.inputTerm.Extend(engine.worker.InputTime, maxInputGap)
 	e.updateTime, e.term = now, e.runningTerm.Intersect(e.inputTerm)
 	for _, term := range e.partitionTerms {
 		e.term = e.term.Intersect(term)
@@ -146,9 +149,9 @@ func (e *roomEvidence) refreshCache(now eventloop.Time) {
 		switch p := e.room.participantsByMember[sender.MemberID]; {
 		case p == nil && input.wasSpeaking:
 			input.time = sender.ConnectTime
-		case p != nil && !p.uplink.microphone.isSilent:
+		case p != nil && !p.uplink.Microphone.IsSilent:
 			// A failing network may pass the sender's other packets and drop its speech.
-			input.time = min(input.time, engine.delivery.getTerm(now).End)
+			input.time = min(input.time, engine.egress.Delivery.GetTerm(now).End)
 		}
 		e.silences.addInput(input)
 		input.time = max(input.time, sender.AbsenceTime)

@@ -5,7 +5,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/curvato/steadycall/internal/media/keyframe"
+	"github.com/curvato/steadycall/internal/media/connection"
+	"github.com/curvato/steadycall/internal/media/ingest"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -18,10 +19,10 @@ const relayChunkSize = 64 << 10
 type RelayBatch struct {
 	entries []relayEntry
 	// demands replaces the partition's previous list, unless it is nil. It is in track order.
-	demands []trackDemand
+	demands []ingest.Demand
 	// dominant is 0 unless the dominant speaker has changed.
 	dominant protocol.MemberID
-	// isTick marks the batch that each partition sends every tickInterval, with the inputs of its senders.
+	// isTick marks the batch that each partition sends every connection.TickInterval, with the inputs of its senders.
 	isTick bool
 	inputs []memberInput
 }
@@ -29,7 +30,7 @@ type RelayBatch struct {
 // relayEntry holds the state of a sender, one of its decrypted RTP packets, or neither if its relaying has ended.
 type relayEntry struct {
 	memberID protocol.MemberID
-	state    *senderState
+	state    *ingest.SenderState
 	packet   []byte
 	// arrivalTime is when packet reached the host.
 	arrivalTime eventloop.Time
@@ -58,13 +59,13 @@ type relay struct {
 	entries []relayEntry
 	chunk   []byte
 	// sentDemands and sharedDominant are what the other partitions know.
-	sentDemands, demands     []trackDemand
+	sentDemands, demands     []ingest.Demand
 	hasNewDemands, isTickDue bool
 	sharedDominant           protocol.MemberID
 
 	// peerDemands has the latest list of each other partition, and remoteDemands their sum for each track.
-	peerDemands   map[int][]trackDemand
-	remoteDemands map[protocol.Track]trackDemand
+	peerDemands   map[int][]ingest.Demand
+	remoteDemands map[protocol.Track]ingest.Demand
 	// mirrors is in creation order, which keeps outputs deterministic.
 	mirrors         []*mirror
 	mirrorsByMember map[protocol.MemberID]*mirror
@@ -75,7 +76,7 @@ type relay struct {
 func (r *Room) Spread(isFollower bool) {
 	if relay := &r.relay; !relay.isSpread {
 		*relay = newRelay(r, isFollower)
-		relay.tickTimer, relay.flushTimer = r.engine.loop.NewTimer(relay.handleTick), r.engine.loop.NewTimer(relay.flushBatch)
+		relay.tickTimer, relay.flushTimer = r.engine.worker.Loop.NewTimer(relay.handleTick), r.engine.worker.Loop.NewTimer(relay.flushBatch)
 		relay.repeatState()
 	}
 }
@@ -83,7 +84,7 @@ func (r *Room) Spread(isFollower bool) {
 func newRelay(room *Room, isFollower bool) relay {
 	return relay{
 		room: room, isSpread: true, isFollower: isFollower,
-		peerDemands: map[int][]trackDemand{}, remoteDemands: map[protocol.Track]trackDemand{}, mirrorsByMember: map[protocol.MemberID]*mirror{},
+		peerDemands: map[int][]ingest.Demand{}, remoteDemands: map[protocol.Track]ingest.Demand{}, mirrorsByMember: map[protocol.MemberID]*mirror{},
 	}
 }
 
@@ -98,7 +99,7 @@ func (r *Room) HandleRelay(partitionIndex int, batch *RelayBatch) {
 		relay.repeatState()
 	}
 	if batch.dominant != 0 {
-		r.speakers.dominant, relay.sharedDominant = batch.dominant, batch.dominant
+		r.egress.Dominant, relay.sharedDominant = batch.dominant, batch.dominant
 	}
 	for index := range batch.entries {
 		relay.handleEntry(partitionIndex, &batch.entries[index])
@@ -118,7 +119,7 @@ func (r *relay) repeatState() {
 		r.sharedDominant = 0
 	}
 	for _, p := range r.room.participants {
-		p.uplink.relayState()
+		p.relayState()
 	}
 	r.scheduleTick()
 }
@@ -126,7 +127,7 @@ func (r *relay) repeatState() {
 func (r *relay) close() {
 	if r.isSpread {
 		for len(r.mirrors) > 0 {
-			r.removeMirror(r.mirrors[0].config.MemberID)
+			r.removeMirror(r.mirrors[0].memberID)
 		}
 		r.tickTimer.Stop()
 		r.flushTimer.Stop()
@@ -136,45 +137,54 @@ func (r *relay) close() {
 // scheduleTick reports a new demand without waiting for the next tick.
 func (r *relay) scheduleTick() {
 	if r.isSpread {
-		r.tickTimer.SetNoLaterThan(r.room.engine.loop.Now())
+		r.tickTimer.SetNoLaterThan(r.room.engine.worker.Loop.Now())
 	}
 }
 
 func (r *relay) handleTick() {
-	now := r.room.engine.loop.Now()
-	r.tickTimer.SetAt((now + 1).RoundUp(tickInterval))
+	now := r.room.engine.worker.Loop.Now()
+	r.tickTimer.SetAt((now + 1).RoundUp(connection.TickInterval))
 	for _, m := range r.mirrors {
-		m.handleTick(now)
+		m.HandleTick(now)
 	}
-	r.demands = r.demands[:0]
-	for _, source := range r.room.tracks {
-		if len(source.tiles) > 0 && !source.hasLocalSender() {
-			demand := source.measureDemand(now)
-			r.demands, source.hasKeyframeRequest = append(r.demands, demand), demand.urgency != keyframe.None
-		}
-	}
-	slices.SortFunc(r.demands, func(first, second trackDemand) int {
-		return cmp.Or(cmp.Compare(first.id.MemberID, second.id.MemberID), cmp.Compare(first.id.Source, second.id.Source))
+	r.demands = r.room.egress.AppendRemoteDemands(r.demands[:0], now)
+	slices.SortFunc(r.demands, func(first, second ingest.Demand) int {
+		return cmp.Or(cmp.Compare(first.ID.MemberID, second.ID.MemberID), cmp.Compare(first.ID.Source, second.ID.Source))
 	})
 	r.hasNewDemands, r.isTickDue = r.hasNewDemands || !slices.Equal(r.demands, r.sentDemands), r.room.evidence.proof.Ownership != nil
 	r.flushBatch()
 }
 
-func (r *relay) handleDemands(partitionIndex int, demands []trackDemand) {
+func (r *relay) handleDemands(partitionIndex int, demands []ingest.Demand) {
 	r.peerDemands[partitionIndex] = demands
+	for id := range r.remoteDemands {
+		r.setRemoteDemand(id, ingest.Demand{})
+	}
 	clear(r.remoteDemands)
 	for _, index := range slices.Sorted(maps.Keys(r.peerDemands)) {
 		for _, demand := range r.peerDemands[index] {
-			r.remoteDemands[demand.id] = demand.merge(r.remoteDemands[demand.id])
+			r.setRemoteDemand(demand.ID, demand.Merge(r.remoteDemands[demand.ID]))
 		}
 	}
-	now := r.room.engine.loop.Now()
+	now := r.room.engine.worker.Loop.Now()
 	for _, demand := range demands {
-		if source := r.room.tracks[demand.id]; source != nil && source.hasLocalSender() {
-			source.sender.extendRelaying(now)
-			source.requestKeyframe(now, demand.urgency)
+		if p := r.room.participantsByMember[demand.ID.MemberID]; p != nil {
+			p.extendRelaying(now)
+			r.room.egress.FindTrack(demand.ID).RequestKeyframe(now, demand.Urgency)
 		}
 	}
+}
+
+func (r *relay) setRemoteDemand(id protocol.Track, demand ingest.Demand) {
+	r.remoteDemands[id] = demand
+	if source := r.room.egress.FindTrack(id); source != nil {
+		source.RemoteDemand = demand
+	}
+}
+
+func (r *relay) handleNewTrack(source *ingest.Track) {
+	source.RemoteDemand = r.remoteDemands[source.ID]
+	r.scheduleTick()
 }
 
 // addEntry queues an entry. The timer merges those of one loop pass.
@@ -188,11 +198,11 @@ func (r *relay) addEntry(entry relayEntry) {
 		entry.packet = slices.Clip(r.chunk[start:])
 	}
 	r.entries = append(r.entries, entry)
-	r.flushTimer.SetNoLaterThan(r.room.engine.loop.Now())
+	r.flushTimer.SetNoLaterThan(r.room.engine.worker.Loop.Now())
 }
 
 func (r *relay) flushBatch() {
-	dominant := r.room.speakers.dominant
+	dominant := r.room.egress.Dominant
 	if len(r.entries) == 0 && !r.hasNewDemands && !r.isTickDue && dominant == r.sharedDominant {
 		return
 	}
@@ -203,7 +213,7 @@ func (r *relay) flushBatch() {
 		batch.isTick, batch.inputs, r.isTickDue = true, r.room.evidence.listInputs(), false
 	}
 	if r.hasNewDemands {
-		r.sentDemands, r.hasNewDemands = append([]trackDemand{}, r.demands...), false
+		r.sentDemands, r.hasNewDemands = append([]ingest.Demand{}, r.demands...), false
 		batch.demands = r.sentDemands
 	}
 	if dominant != r.sharedDominant {

@@ -1,7 +1,9 @@
 package forwarder
 
 import (
+	"github.com/curvato/steadycall/internal/media/egress"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/platform/sliceutil"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -14,25 +16,20 @@ type Room struct {
 	openTime             eventloop.Time
 	participants         []*Participant
 	participantsByMember map[protocol.MemberID]*Participant
+	egress               egress.Room
 	evidence             roomEvidence
-	// tracks outlive their sender's session while anyone subscribes, so a sender's rejoin keeps every tile.
-	tracks   map[protocol.Track]*track
-	speakers speakerSet
-	audible  audibleSet
-	relay    relay
-	// isVideoStopped means that a new owner has the room.
-	isVideoStopped bool
-	// batchTimer sends the frames that are held for the participants, unless audio comes first.
-	batchTimer eventloop.Timer
+	speakers             speakerSet
+	audible              audibleSet
+	relay                relay
 }
 
 // NewRoom returns an empty Room.
 func (e *Engine) NewRoom(config RoomConfig) *Room {
 	e.openedCount++
-	room := &Room{engine: e, config: config, serial: e.openedCount, openTime: e.loop.Now(), tracks: map[protocol.Track]*track{}}
-	room.participantsByMember, room.evidence.room = map[protocol.MemberID]*Participant{}, room
-	room.speakers = speakerSet{room: room, timer: e.loop.NewTimer(room.speakers.updateSpeakers)}
-	room.batchTimer = *e.loop.NewTimer(room.flushBatches)
+	room := &Room{engine: e, config: config, serial: e.openedCount, openTime: e.worker.Loop.Now()}
+	room.participantsByMember, room.evidence.room, room.audible.room = map[protocol.MemberID]*Participant{}, room, room
+	room.speakers = speakerSet{room: room, timer: e.worker.Loop.NewTimer(room.speakers.updateSpeakers)}
+	room.egress.Initialize(e.egress, room.relay.handleNewTrack)
 	e.rooms = append(e.rooms, room)
 	return room
 }
@@ -44,23 +41,9 @@ func (r *Room) Close() {
 	}
 	r.relay.close()
 	r.speakers.timer.Stop()
-	r.batchTimer.Stop()
-	r.engine.rooms = removeElement(r.engine.rooms, r)
-}
-
-func (r *Room) acquireTrack(id protocol.Track) *track {
-	if r.tracks[id] == nil {
-		r.tracks[id] = newTrack(r, id)
-		r.relay.scheduleTick()
-	}
-	return r.tracks[id]
-}
-
-func (r *Room) releaseTrack(source *track) {
-	if source.sender == nil && len(source.tiles) == 0 {
-		delete(r.tracks, source.id)
-	}
+	r.egress.Close()
+	r.engine.rooms = sliceutil.RemoveElement(r.engine.rooms, r)
 }
 
 // StopVideo withholds all further video, which would overrun the links together with a new owner's.
-func (r *Room) StopVideo() { r.isVideoStopped = true }
+func (r *Room) StopVideo() { r.egress.IsVideoStopped = true }

@@ -4,8 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curvato/steadycall/internal/media/ingest"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/platform/sliceutil"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -15,54 +17,51 @@ const (
 	// one is silent, and after interruptionTime if louder. Each change may cost keyframes.
 	promotionTime    = 600 * time.Millisecond
 	interruptionTime = 2500 * time.Millisecond
-	// loudnessMargin, in dB, keeps sources of similar loudness from displacing each other.
-	loudnessMargin = 6
 )
 
 // speakerSet tracks who speaks in a room. It damps video decisions only; audio is admitted at once.
 type speakerSet struct {
-	room     *Room
-	timer    *eventloop.Timer
-	sources  []*microphone
-	dominant protocol.MemberID
+	room    *Room
+	timer   *eventloop.Timer
+	sources []*ingest.Microphone
 	// isDominantVoice means that the dominant speaker's level varied when it last spoke. Steady noise cannot succeed it.
 	isDominantVoice bool
 	reported        protocol.Speakers
 }
 
-func (s *speakerSet) addSource(source *microphone) {
-	if !source.isListed && !s.room.relay.isFollower {
-		source.isListed = true
+func (s *speakerSet) addSource(source *ingest.Microphone) {
+	if !source.IsListed && !s.room.relay.isFollower {
+		source.IsListed = true
 		s.sources = append(s.sources, source)
-		s.timer.SetNoLaterThan(s.room.engine.loop.Now().RoundUp(speakerInterval))
+		s.timer.SetNoLaterThan(s.room.engine.worker.Loop.Now().RoundUp(speakerInterval))
 	}
 }
 
-func (s *speakerSet) removeSource(source *microphone) {
-	source.isListed = false
-	s.sources = removeElement(s.sources, source)
+func (s *speakerSet) removeSource(source *ingest.Microphone) {
+	source.IsListed = false
+	s.sources = sliceutil.RemoveElement(s.sources, source)
 }
 
 // handleDeparture lets a steady source, such as music or one without audio levels, succeed a dominant speaker whose session has ended.
 func (s *speakerSet) handleDeparture(id protocol.MemberID) {
-	s.isDominantVoice = s.isDominantVoice && id != s.dominant
+	s.isDominantVoice = s.isDominantVoice && id != s.room.egress.Dominant
 }
 
 func (s *speakerSet) updateSpeakers() {
-	now := s.room.engine.loop.Now()
-	s.sources = slices.DeleteFunc(s.sources, func(source *microphone) bool {
-		source.isListed = now.Sub(source.speechTime) <= hangoverTime
-		return !source.isListed
+	now := s.room.engine.worker.Loop.Now()
+	s.sources = slices.DeleteFunc(s.sources, func(source *ingest.Microphone) bool {
+		source.IsListed = now.Sub(source.SpeechTime) <= ingest.HangoverTime
+		return !source.IsListed
 	})
 	s.updateDominant(now)
 	s.promoteListed(now)
 	var storage [profile.AudioSlotCount]protocol.MemberID
 	active := storage[:0]
 	for _, source := range s.sources[:min(len(s.sources), len(storage))] {
-		active = append(active, source.participant.config.MemberID)
+		active = append(active, source.GetMemberID())
 	}
-	if s.dominant != s.reported.Dominant || !slices.Equal(active, s.reported.Active) {
-		s.reported = protocol.Speakers{Dominant: s.dominant, Active: append([]protocol.MemberID{}, active...)}
+	if s.room.egress.Dominant != s.reported.Dominant || !slices.Equal(active, s.reported.Active) {
+		s.reported = protocol.Speakers{Dominant: s.room.egress.Dominant, Active: append([]protocol.MemberID{}, active...)}
 		s.room.config.HandleSpeakers(s.reported)
 	}
 	if len(s.sources) > 0 {
@@ -75,11 +74,11 @@ func (s *speakerSet) promoteListed(now eventloop.Time) {
 	for index := profile.AudioSlotCount; index < len(s.sources); index++ {
 		lowestIndex := 0
 		for other := 1; other < profile.AudioSlotCount; other++ {
-			if s.sources[other].getPriority(now) < s.sources[lowestIndex].getPriority(now) {
+			if s.sources[other].GetPriority(now) < s.sources[lowestIndex].GetPriority(now) {
 				lowestIndex = other
 			}
 		}
-		if s.sources[index].getPriority(now) > s.sources[lowestIndex].getPriority(now)+loudnessMargin {
+		if s.sources[index].GetPriority(now) > s.sources[lowestIndex].GetPriority(now)+ingest.LoudnessMargin {
 			s.sources[index], s.sources[lowestIndex] = s.sources[lowestIndex], s.sources[index]
 		}
 	}
@@ -88,19 +87,19 @@ func (s *speakerSet) promoteListed(now eventloop.Time) {
 func (s *speakerSet) updateDominant(now eventloop.Time) {
 	requiredTime, bestPriority := promotionTime, 0.0
 	for _, source := range s.sources {
-		if source.participant.config.MemberID != s.dominant {
+		if source.GetMemberID() != s.room.egress.Dominant {
 			continue
 		}
-		if now.Sub(source.speechTime) < speakerInterval/2 {
-			s.isDominantVoice = !source.levels.isSteady()
+		if now.Sub(source.SpeechTime) < speakerInterval/2 {
+			s.isDominantVoice = !source.IsSteady()
 		}
-		requiredTime, bestPriority = interruptionTime, source.getPriority(now)-source.getLoudness(now)+source.loudness+loudnessMargin
+		requiredTime, bestPriority = interruptionTime, source.GetPriority(now)-source.GetLoudness(now)+source.Loudness+ingest.LoudnessMargin
 	}
 	for _, source := range s.sources {
-		priority, speechDuration, isVoice := source.getPriority(now), source.speechTime.Sub(source.speechStart), !source.levels.isSteady()
+		priority, speechDuration, isVoice := source.GetPriority(now), source.SpeechTime.Sub(source.SpeechStart), !source.IsSteady()
 		if priority > bestPriority && (isVoice || !s.isDominantVoice) &&
 			(speechDuration >= requiredTime || isVoice && !s.isDominantVoice && speechDuration >= promotionTime) {
-			s.dominant, s.isDominantVoice, bestPriority = source.participant.config.MemberID, isVoice, priority
+			s.room.egress.Dominant, s.isDominantVoice, bestPriority = source.GetMemberID(), isVoice, priority
 		}
 	}
 }

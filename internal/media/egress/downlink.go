@@ -1,0 +1,121 @@
+package egress
+
+import (
+	"time"
+
+	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/media/connection"
+	"github.com/curvato/steadycall/internal/media/egress/audio"
+	"github.com/curvato/steadycall/internal/media/transmit"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
+)
+
+const (
+	// Duplicates leave twice probeRoom of the limiter's bytes, so that a slow link
+	// still has room for the probe that could raise its estimate.
+	probeRoom = 2500
+	// feedbackTimeout releases the window of a receiver that stopped reporting, one window each time.
+	feedbackTimeout = time.Second
+	pacerResolution = time.Millisecond
+	// burstTime is how much may leave at once. Whole frames are cheaper to send, and add that much queue.
+	burstTime = 15 * time.Millisecond
+	// A silent receiver gets at most a round trip and windowTime of its estimate.
+	windowTime = 450 * time.Millisecond
+	minWindow  = 16_000
+	// Video that has been withheld for withholdNoticeTime is reported as paused.
+	withholdNoticeTime = 500 * time.Millisecond
+	// takeoverUpgradeDelay keeps a lossy link on the lowest layers while every tile's keyframe arrives at once.
+	takeoverUpgradeDelay = time.Second
+)
+
+// downlink chooses what one receiver is sent next, within its estimate.
+type downlink struct {
+	receiver *Receiver
+	batch    frameBatch
+	// upgradeTime is the earliest upgrade of any tile.
+	upgradeTime eventloop.Time
+	// withholdTime is when video was first withheld for lack of feedback, or 0.
+	withholdTime eventloop.Time
+	// overlapDuration is how long after the connection video waits for the previous owner's to end, or 0.
+	overlapDuration time.Duration
+	delivery        transmit.DeliveryRun
+	// speechTime is the capture time of the latest speech that the client has acknowledged after the end of the delivery term.
+	speechTime eventloop.Time
+	parity     parityWindow
+	repair     repairer
+
+	transmit.Link
+}
+
+func (d *downlink) initialize(r *Receiver, replica *connection.Replica) {
+	d.receiver = r
+	d.Initialize(&r.State, r.output, replica, func() { r.engine.ready.addAndSchedule(r) })
+	if replica != nil {
+		if replica.IsDownlinkSaturated {
+			d.overlapDuration = connection.InputTimeout
+		}
+		if d.IsLossy() {
+			d.upgradeTime = r.TakeoverTime.Add(takeoverUpgradeDelay)
+		}
+	}
+	d.UpdateEstimate()
+	d.updateBatching()
+}
+
+func (d *downlink) isWithholdingVideo(now eventloop.Time) bool {
+	return d.withholdTime != 0 && now.Sub(d.withholdTime) > withholdNoticeTime
+}
+
+// getProbeDemand covers two overlapping speakers with redundancy, even in a call without video.
+func (d *downlink) getProbeDemand() bwe.Bitrate {
+	return max(min(max(d.Demand, d.receiver.view.allocation.upgradeDemand), d.StallBudget.GetRateLimit()), 2*(audio.StreamBitrate+audio.RedundancyBitrate))
+}
+
+func (d *downlink) handleFeedback(body []byte) {
+	r := d.receiver
+	now := r.engine.Loop.Now()
+	results, isValid := d.HandleFeedback(now, body)
+	if !isValid {
+		return
+	}
+	d.withholdTime = 0
+	d.updateBatching()
+	if allocated := r.view.allocation.estimate; d.Estimate < allocated.Scale(0.9) || d.Estimate > allocated.Scale(1.3) {
+		r.view.allocateLayers()
+	}
+	d.recordDelivery(now, results)
+	d.handleUnreportedPackets(now, results)
+	for index := range results {
+		d.handleResult(now, &results[index])
+	}
+	d.handleOverflow(now)
+}
+
+func (d *downlink) handleTick(now eventloop.Time) {
+	d.UpdateEstimate()
+	d.updateBatching()
+	if d.IsSilent(now) || !d.SendsByDeadline {
+		d.History.ExpireBefore(now.Add(-feedbackTimeout - d.Estimator.GetMinRTT()))
+	}
+	d.pollProbe(now)
+	d.sendPackets()
+}
+
+func (d *downlink) pollProbe(now eventloop.Time) {
+	r := d.receiver
+	if r.IsConnected && !r.engine.HasNoInput(now) && d.Probe.ID == 0 && len(r.view.slots) > 0 && d.Estimate < r.engine.ReceiverLimit &&
+		(d.Pacer.GetBacklog(now) <= 2*burstTime || d.isStarved()) && now >= d.upgradeTime.Add(-takeoverUpgradeDelay/2) && d.HasHeadroom(now, min(d.Estimate.GetBytes(60*time.Millisecond), 10_000), transmit.AudioReserve) {
+		if probe, isDue := d.Estimator.PollProbe(now, d.getProbeDemand()); isDue {
+			d.Probe = transmit.ActiveProbe{Probe: probe}
+		}
+	}
+}
+
+// getQueueTime returns how long a new frame would wait behind those already accepted.
+func (d *downlink) getQueueTime(now eventloop.Time) time.Duration {
+	queuedTime := d.Estimate.GetDuration(d.receiver.view.queuedBytes)
+	if d.SendsByDeadline {
+		return d.GetBacklog(now) + queuedTime
+	}
+	return d.Estimator.GetStandingQueue() + d.Pacer.GetBacklog(now) + queuedTime
+}

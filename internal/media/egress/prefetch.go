@@ -1,0 +1,171 @@
+package egress
+
+import (
+	"unsafe"
+
+	"github.com/curvato/steadycall/internal/media/frames"
+	"github.com/curvato/steadycall/internal/media/ingest"
+	"github.com/curvato/steadycall/internal/platform/prefetch"
+)
+
+// Some pointers in this file are compared with nil only to replace the compiler's nil check, which would read the object.
+
+const (
+	// prefetchGroupSize is the receivers whose cache misses overlap. The state of a much larger group would not fit the cache.
+	prefetchGroupSize = 16
+	// burstPacketCount is the packets that a receiver is typically sent at once.
+	burstPacketCount = 8
+)
+
+func prefetchTiles(tiles []*tile) {
+	for _, t := range tiles {
+		prefetch.Prefix(t, unsafe.Offsetof(t.sentIDs))
+	}
+}
+
+// prefetchOffers prefetches what OfferFrame touches for f.
+func prefetchOffers(tiles []*tile, f *frames.Frame) {
+	prefetchTiles(tiles)
+	for _, t := range tiles {
+		if r := t.receiver; t.layer == f.Layer && r != nil {
+			prefetch.Spare(t.queue, 1)
+			prefetch.Fields(r, &r.Config)
+			prefetch.Fields(&r.view, &r.view.slots)
+			prefetch.Fields(&r.downlink, &r.downlink.upgradeTime)
+			prefetch.Fields(&r.downlink.Link, &r.downlink.History)
+			r.downlink.Estimator.PrefetchOutputs()
+		}
+	}
+}
+
+// prefetchSendState is stage 0 of everything that sends to r.
+func (r *Receiver) prefetchSendState() {
+	if r != nil {
+		prefetch.Fields(r, &r.downlink.Packets)
+		r.audio.PrefetchResends()
+		r.downlink.Estimator.PrefetchOutputs()
+	}
+}
+
+// prefetchSends prefetches what sending their queued frames, and a frame of
+// speaker unless that is nil, touches. Each loop is one stage; see package prefetch.
+func prefetchSends(receivers []*Receiver, speaker *ingest.Microphone) {
+	for _, r := range receivers {
+		r.prefetchSendState()
+		if speaker != nil && r != nil {
+			r.audio.PrefetchFrame(0, speaker)
+		}
+	}
+	for _, r := range receivers {
+		d := &r.downlink
+		r.output.Prefetch(0, false)
+		d.History.PrefetchNext(burstPacketCount)
+		prefetch.Ring(d.Packets[:], d.History.GetNextSequence(), burstPacketCount)
+		if !d.batch.isEnabled {
+			prefetch.Ring(d.Packets[:], d.History.GetNextSequence()-redundancySpan/2, redundancySpan/2)
+			prefetch.Slice(d.repair.video)
+			prefetch.Slice(r.view.slots)
+		}
+		if r.view.queuedBytes > 0 {
+			prefetch.Slice(r.view.streams)
+		}
+		if speaker != nil {
+			r.audio.PrefetchFrame(1, speaker)
+		}
+	}
+	for _, r := range receivers {
+		r.output.Prefetch(1, false)
+		prefetchTiles(r.view.getCandidateTiles())
+		if speaker != nil {
+			r.audio.PrefetchFrame(2, speaker)
+		}
+	}
+	for stage := range tileQueueStageCount {
+		for _, r := range receivers {
+			r.output.Prefetch(2+stage, false)
+			for _, t := range r.view.getQueuedTiles() {
+				if len(t.queue) > 0 && t.slot != nil {
+					t.prefetchQueue(stage)
+				}
+			}
+		}
+	}
+}
+
+// getCandidateTiles is getQueuedTiles, or an estimate of it, without reading a tile.
+func (v *view) getCandidateTiles() []*tile {
+	if v.queuedBytes == 0 {
+		return nil
+	}
+	if v.queuedBytes == v.latestQueuedSize {
+		return v.latestQueued[:]
+	}
+	return v.streams
+}
+
+const tileQueueStageCount = 3
+
+// prefetchQueue follows the pointers from the tile to the data of its first queued frame.
+func (t *tile) prefetchQueue(stage int) {
+	switch slot := t.slot; stage {
+	case 0:
+		prefetch.Object(&t.queue[0])
+		prefetch.Prefix(slot, unsafe.Sizeof(*slot)-unsafe.Sizeof(slot.TransportSequences))
+	case 1:
+		prefetch.Object(t.queue[0].Frame)
+		slot.PrefetchNext()
+		prefetch.Object(&t.receiver.view.slots[slot.Index])
+	case 2:
+		f := t.queue[0].Frame
+		prefetch.Object(&t.sentIDs[f.ID%sentWindow])
+		prefetch.Object(&t.sentIDs[f.References[0]%sentWindow])
+		if engine := t.receiver.engine; f.PrefetchTime != engine.Loop.Now() {
+			f.PrefetchTime = engine.Loop.Now()
+			prefetch.Slice(f.Data[:min(len(f.Data), burstPacketCount*frames.MaxPayloadSize)])
+			prefetch.Target(f.Codec)
+		}
+	}
+}
+
+// PrefetchOffer implements ingest.Audience.
+func (t *track) PrefetchOffer(stage, layer int) {
+	switch tiles := t.tiles[:min(len(t.tiles), prefetchGroupSize)]; {
+	case stage == 0:
+		prefetch.Slice(tiles)
+	case t.tileCounts[layer] > 0:
+		prefetchTiles(tiles)
+	}
+}
+
+// PrefetchFeedback runs stage 0 or 1 for imminent transport feedback.
+func (r *Receiver) PrefetchFeedback(stage int) {
+	d := &r.downlink
+	if stage == 0 {
+		r.prefetchSendState()
+		d.Estimator.PrefetchModel(0)
+		return
+	}
+	d.Estimator.PrefetchModel(1)
+	d.History.PrefetchInFlight()
+	start := d.History.GetFlightStart()
+	prefetch.Ring(d.Packets[:], start, d.History.GetNextSequence()-start)
+}
+
+// PrefetchAllocation runs one stage, of 0 to 2, for an imminent allocation.
+func (r *Receiver) PrefetchAllocation(stage int) {
+	switch v := &r.view; stage {
+	case 0:
+		prefetch.Slice(v.tiles)
+		prefetch.Slice(v.states)
+		prefetch.Slice(v.allocation.order)
+		prefetch.Slice(v.allocation.tiles)
+		prefetch.Object(r.room)
+	case 1:
+		prefetchTiles(v.tiles)
+	case 2:
+		for _, t := range v.tiles {
+			prefetch.Object(t.track)
+			prefetch.Prefix(t.slot, 1)
+		}
+	}
+}

@@ -1,0 +1,90 @@
+package forwarder
+
+import (
+	"github.com/curvato/steadycall/internal/media/ingest"
+	"github.com/curvato/steadycall/internal/platform/prefetch"
+)
+
+// ExpectedPacket describes, from its unencrypted header, a packet that is about to be handled.
+type ExpectedPacket struct {
+	Participant *Participant
+	IsRTCP      bool
+	SSRC        uint32
+	HasMarker   bool
+
+	// stream is set by PrefetchPackets for video.
+	stream *ingest.VideoStream
+}
+
+// PrefetchPackets loads the state that the packets will touch into the CPU's cache.
+// Each loop is one stage; see package prefetch.
+func PrefetchPackets(packets []ExpectedPacket) {
+	for index := range packets {
+		packets[index].prefetchParticipant()
+	}
+	for index := range packets {
+		if p := packets[index].Participant; packets[index].IsRTCP {
+			p.receiver.PrefetchFeedback(1)
+		} else {
+			p.uplink.PrefetchRings(p.engine.worker.Loop.Now())
+		}
+	}
+	for index := range packets {
+		packets[index].prefetchStream()
+	}
+	for stage := range ingest.VideoStreamStageCount {
+		for index := range packets {
+			if packet := &packets[index]; packet.stream != nil {
+				packet.stream.PrefetchAssembly(stage, packet.HasMarker)
+			}
+		}
+	}
+}
+
+func (e *ExpectedPacket) prefetchParticipant() {
+	p := e.Participant
+	// The comparison replaces the compiler's nil check, which would read p.
+	if p == nil {
+		return
+	}
+	prefetch.Fields(p, &p.beacon)
+	if e.IsRTCP {
+		p.receiver.PrefetchFeedback(0)
+		return
+	}
+	prefetch.Object(p.getClient())
+	p.uplink.PrefetchState()
+	p.receiver.GetLink().Estimator.PrefetchOutputs()
+}
+
+func (e *ExpectedPacket) prefetchStream() {
+	if p := e.Participant; !e.IsRTCP {
+		var isAudio bool
+		if e.stream, isAudio = p.uplink.PrefetchStream(p.engine.worker.Loop.Now(), e.SSRC); isAudio {
+			prefetch.Object(p.room)
+		}
+	}
+}
+
+// prefetchTick prefetches what handleTick touches.
+func (p *Participant) prefetchTick() {
+	prefetch.Fields(p, &p.receiver)
+	p.receiver.PrefetchFeedback(0)
+	p.uplink.PrefetchTick(0, false)
+
+	tickCount := p.getClient().TickCount
+	isAllocating, isReporting := tickCount%2 == 1, p.uplink.IsFeedbackDue(p.engine.worker.Loop.Now(), tickCount+1)
+	p.receiver.GetLink().History.PrefetchNext(1)
+	for stage := range 3 {
+		p.uplink.PrefetchTick(stage+1, isReporting)
+		if isAllocating {
+			p.receiver.PrefetchAllocation(stage)
+		}
+		if isReporting {
+			p.output.Prefetch(stage, true)
+		}
+	}
+	if isReporting {
+		p.output.Prefetch(3, true)
+	}
+}
