@@ -140,7 +140,8 @@ func New(config Config) *Node {
 	n.rosters = room.NewService(room.Config{
 		Loop: n.loop, GetRunningTime: n.monitor.GetRunningTime, Gateways: n.gateways, NewGrant: n.newGrant,
 		Clock: n.clock, GetGeneration: n.store.GetOpenRecord, IsStoreFailing: n.store.IsFailing,
-		SettleOutage: func() { n.creditOutage(0) }, TrackRetirement: n.trackRetirement, SendDismissal: n.sendDismissal,
+		IsStoreRecovering: n.store.IsRecovering,
+		SettleOutage:      func() { n.creditOutage(0) }, TrackRetirement: n.trackRetirement, SendDismissal: n.sendDismissal,
 		DataRates: config.DataRates, GetPayloadCache: n.payloads.GetCache, PostEvent: config.PostRoomEvent,
 	})
 	n.mediaPath = detector.NewMediaPath(n.loop, n.monitor.GetRunningTime, n.logger)

@@ -85,8 +85,9 @@ func (r *Room) admitJoin(a *attachment) bool {
 	}
 	id := r.writer.Staged.FindIdentity(request.Identity)
 	replaced := r.members.Get(id)
-	if replaced != nil && !a.hasProbedStore {
-		// A staged replacement cannot be withdrawn, and during an outage its client may give the join up.
+	if config := &r.service.config; !a.hasProbedStore && (replaced != nil || config.IsStoreFailing() || config.IsStoreRecovering()) {
+		// A staged join cannot be withdrawn. During an outage the client of a replacement may give it up, and any
+		// outage may end in a generation that voids the token.
 		r.writer.StageHeader()
 		r.writer.RunAfterCommit(func() {
 			a.hasProbedStore = true

@@ -92,11 +92,12 @@ func newOwner(target memstore.Client, epoch profile.Epoch) *testOwner {
 	o.link = gateways.Open("gateway", 1)
 	o.Room = room.NewService(room.Config{
 		Loop: loop, GetRunningTime: monitor.GetRunningTime, Gateways: gateways, NewGrant: newGrant,
-		Clock:           storeclock.NewReader(loop, target),
-		GetGeneration:   func() generation.Record { return generation.Record{IsInitial: true} },
-		IsStoreFailing:  func() bool { return false },
-		SettleOutage:    func() {},
-		GetPayloadCache: func(string) *datalog.PayloadCache { return &datalog.PayloadCache{} },
+		Clock:             storeclock.NewReader(loop, target),
+		GetGeneration:     func() generation.Record { return generation.Record{IsInitial: true} },
+		IsStoreFailing:    func() bool { return false },
+		IsStoreRecovering: func() bool { return false },
+		SettleOutage:      func() {},
+		GetPayloadCache:   func(string) *datalog.PayloadCache { return &datalog.PayloadCache{} },
 	}).NewRoom("room", epoch, slog.New(slog.DiscardHandler), o, absentHolders{})
 	return o
 }

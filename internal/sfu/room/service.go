@@ -25,6 +25,8 @@ type Config struct {
 	GetGeneration func() generation.Record
 	// IsStoreFailing reports whether the latest transaction has failed.
 	IsStoreFailing func() bool
+	// IsStoreRecovering reports whether the generation after that of GetGeneration waits to open.
+	IsStoreRecovering func() bool
 	// SettleOutage calls CreditOutage on every room, if the store has had an outage since the previous call.
 	SettleOutage func()
 
