@@ -80,6 +80,12 @@ linters:
           deny:
             - {pkg: github.com/curvato/steadycall/internal/testbed, desc: no server code uses the testbed}
             - {pkg: github.com/curvato/steadycall/internal/sdk, desc: no server code uses a client}
+        blackbox:
+          list-mode: lax
+          files: ["**/test/blackbox/checker/**", "**/test/blackbox/record/**", "**/test/blackbox/cluster/**"]
+          deny: [{pkg: github.com/curvato/steadycall/, desc: the black-box check shares no code with the product}]
+          allow:
+            - github.com/curvato/steadycall/test/blackbox
     errcheck:
       exclude-functions:
         - (*github.com/coder/websocket.Conn).CloseNow

@@ -1,0 +1,83 @@
+package cluster
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+)
+
+// HTTPClient uses no proxy, and no connection twice.
+var HTTPClient = &http.Client{Timeout: 12 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+
+// GetSignallingAddress returns the address at which a gateway serves clients and the server API.
+func (p *Process) GetSignallingAddress() string { return p.IP + ":7880" }
+
+// SignAccessToken issues a token with every right.
+func (c *Cluster) SignAccessToken(room, identity string) string {
+	return c.signToken(jwt.MapClaims{
+		"aud": "steadycall:access", "sub": identity, "room": room,
+		"rights": map[string]bool{"publish": true, "subscribe": true, "data": true},
+	})
+}
+
+func (c *Cluster) signToken(claims jwt.MapClaims) string {
+	now := time.Now()
+	claims["iat"], claims["exp"] = float64(now.UnixMicro())/1e6, now.Add(time.Hour).Unix()
+	token := jwt.NewWithClaims(jwt.SigningMethodHS256, claims)
+	token.Header["kid"] = "token-1"
+	text, err := token.SignedString(c.tokenSecret)
+	if err != nil {
+		panic(err)
+	}
+	return text
+}
+
+// CallAPI calls an operation of the server API, which may have a query. The status is 0 if there was no response.
+func (c *Cluster) CallAPI(gateway *Process, method, operation string) (status int, body []byte) {
+	return c.sendRequest(method, gateway.GetSignallingAddress()+"/v1/admin/"+operation)
+}
+
+func (c *Cluster) sendRequest(method, address string) (status int, body []byte) {
+	request, err := http.NewRequest(method, "http://"+address, nil)
+	if err != nil {
+		panic(err)
+	}
+	request.Header.Set("Authorization", "Bearer "+c.signToken(jwt.MapClaims{"aud": "steadycall:admin", "sub": "test"}))
+	response, err := HTTPClient.Do(request)
+	if err != nil {
+		return 0, []byte(err.Error())
+	}
+	defer response.Body.Close()
+	if body, err = io.ReadAll(response.Body); err != nil {
+		return 0, []byte(err.Error())
+	}
+	return response.StatusCode, body
+}
+
+// findHolders returns the owner and the first standby of room. It substitutes other nodes for those that it lacks.
+func (c *Cluster) findHolders(room string) (owner, standby *Process) {
+	var rooms []struct{ Name, OwnerAddress, StandbyAddress string }
+	_, body := c.CallAPI(c.Gateways[0], http.MethodGet, "rooms")
+	_ = json.Unmarshal(body, &rooms) // An error leaves no room.
+	var ownerAddress, standbyAddress string
+	for _, summary := range rooms {
+		if summary.Name == room {
+			ownerAddress, standbyAddress = summary.OwnerAddress, summary.StandbyAddress
+		}
+	}
+	owner = findProcess(c.Nodes, ownerAddress)
+	return owner, findProcess(excludeProcesses(c.Nodes, owner), standbyAddress)
+}
+
+func findProcess(candidates []*Process, address string) *Process {
+	for _, process := range candidates {
+		if strings.HasPrefix(address, process.IP+":") {
+			return process
+		}
+	}
+	return candidates[0]
+}

@@ -1,0 +1,86 @@
+package workload
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/curvato/steadycall/test/blackbox/record"
+)
+
+// maxRecordedChangeCount keeps the record small: a busy room's log has thousands of changes.
+const maxRecordedChangeCount = 16
+
+// callAPI records one request at a random gateway, and returns it.
+func (w *Workload) callAPI(operation, room, identity string) *record.Call {
+	method, query := http.MethodPost, url.Values{"room": {room}}
+	switch operation {
+	case "members":
+		method = http.MethodGet
+	case "mute":
+		query.Set("sources", "microphone")
+	}
+	if identity != "" {
+		query.Set("identity", identity)
+	}
+	gateway := drawItem(w.cluster.Gateways)
+	call := &record.Call{StartTime: w.recorder.ReadClock(), Gateway: gateway.Name, Operation: operation}
+	var body []byte
+	if call.Status, body = w.cluster.CallAPI(gateway, method, operation+"?"+query.Encode()); call.Status != 0 {
+		if err := json.Unmarshal(body, &call.Reply); err != nil {
+			w.recorder.AddEvent(record.Event{Room: room, Failure: fmt.Sprintf("invalid reply %.200q: %v", body, err)})
+		}
+	}
+	if changes := call.Reply.Changes; !w.isStopping() && len(changes) > maxRecordedChangeCount {
+		call.Reply.Changes = slices.Clone(changes[len(changes)-maxRecordedChangeCount:])
+	}
+	w.recorder.AddEvent(record.Event{Room: room, Identity: identity, Call: call})
+	return call
+}
+
+// repeatRequest repeats a mute, removal or end until its answer is one of statuses. It reads the roster after each.
+func (s session) repeatRequest(operation string, statuses ...int) {
+	identity := s.identity
+	if operation == "end" {
+		identity = ""
+	}
+	s.waitOrFail(fmt.Sprint(operation, " with a status of ", statuses), func() bool {
+		isDone := slices.Contains(statuses, s.callAPI(operation, s.room, identity).Status)
+		if s.callAPI("members", s.room, ""); !isDone {
+			time.Sleep(200 * time.Millisecond)
+		}
+		return isDone
+	})
+}
+
+func (s session) storeRequest(operation string) {
+	s.repeatRequest(operation, http.StatusOK, http.StatusAccepted, http.StatusNotFound)
+}
+
+func (s session) enforceRequest(operation string) {
+	s.repeatRequest(operation, http.StatusOK, http.StatusNotFound)
+}
+
+// handleWebhook refuses a few requests, which the node must repeat.
+func (w *Workload) handleWebhook(writer http.ResponseWriter, request *http.Request) {
+	body, err := io.ReadAll(request.Body)
+	if err != nil || drawChance(200) {
+		writer.WriteHeader(http.StatusServiceUnavailable)
+		return
+	}
+	webhook := &record.Webhook{ID: request.Header.Get("Webhook-Id")}
+	mac := hmac.New(sha256.New, w.cluster.WebhookSecret)
+	fmt.Fprintf(mac, "%s.%s.%s", webhook.ID, request.Header.Get("Webhook-Timestamp"), body)
+	signatures := strings.Fields(request.Header.Get("Webhook-Signature"))
+	webhook.IsAuthentic = slices.Contains(signatures, "v1,"+base64.StdEncoding.EncodeToString(mac.Sum(nil))) &&
+		json.Unmarshal(body, &webhook.Body) == nil
+	w.recorder.AddEvent(record.Event{Room: webhook.Body.Room, Webhook: webhook})
+}
