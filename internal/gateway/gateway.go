@@ -133,6 +133,8 @@ func (g *Gateway) HandleEnvelope(address string, envelope *wire.Envelope) {
 		if link := g.links.Get(address); link != nil {
 			link.handleReply(envelope.HeartbeatReply)
 		}
+	case envelope.InterimReply != nil:
+		g.monitor.HandleInterimReply(address, envelope.InterimReply)
 	case envelope.Location != nil:
 		g.notifyPreviousOwner(envelope.Location)
 		g.handleLocation(address, envelope.Location)

@@ -28,6 +28,8 @@ const (
 type Monitor struct {
 	// IsSaturated is sent in each heartbeat.
 	IsSaturated bool
+	// Responder follows the ticks. A node also reports the probes of its workers to it.
+	Responder Responder
 
 	loop       *eventloop.Loop
 	network    wire.Network
@@ -83,6 +85,8 @@ type heartbeat struct {
 func New(loop *eventloop.Loop, network wire.Network, handleTick func()) *Monitor {
 	monitor := &Monitor{loop: loop, network: network, handleTick: handleTick, nextTick: loop.Now().Add(TickInterval)}
 	monitor.exits = map[string]announcedExit{}
+	monitor.Responder.tickTime.Store(int64(monitor.nextTick))
+	monitor.Responder.RecordProbeEnd()
 	monitor.timer = loop.RunAfter(TickInterval, monitor.runTick)
 	return monitor
 }
@@ -117,9 +121,7 @@ func (m *Monitor) GetRunningTime() eventloop.RunningTime {
 // HandleReply takes a HeartbeatReply from address.
 func (m *Monitor) HandleReply(address string, reply *wire.HeartbeatReply) {
 	m.RecordIncarnation(address, reply.Incarnation)
-	m.finishProbes(func(probe *witnessProbe) bool {
-		return probe.request.Address == address && reply.SendTime >= probe.sendTime
-	}, wire.VerdictAlive)
+	m.finishAnsweredProbes(address, reply.SendTime)
 	peer := m.peers.Get(address)
 	if peer == nil {
 		return
@@ -129,8 +131,25 @@ func (m *Monitor) HandleReply(address string, reply *wire.HeartbeatReply) {
 	}
 	peer.measureRoundTrip(reply)
 	peer.Incarnation, peer.Load, peer.AnsweredTime, peer.IsClosed = reply.Incarnation, reply.Load, reply.SendTime, false
-	for len(peer.unanswered) > 0 && peer.unanswered[0].sendTime <= reply.SendTime {
-		peer.unanswered = peer.unanswered[1:]
+	peer.removeAnswered(reply.SendTime)
+}
+
+// HandleInterimReply ends the delay of the node at address. Its AnsweredTime waits for the HeartbeatReply.
+func (m *Monitor) HandleInterimReply(address string, reply *wire.InterimReply) {
+	m.finishAnsweredProbes(address, reply.SendTime)
+	peer := m.peers.Get(address)
+	if peer == nil || peer.IsClosed {
+		return
+	}
+	if max(peer.GetDelay(), time.Duration(reply.LagMillis)*time.Millisecond) >= slowDelay {
+		peer.slowUntil = m.loop.Now().Add(slowMemory)
+	}
+	peer.removeAnswered(reply.SendTime)
+}
+
+func (p *Peer) removeAnswered(sendTime eventloop.Time) {
+	for len(p.unanswered) > 0 && p.unanswered[0].sendTime <= sendTime {
+		p.unanswered = p.unanswered[1:]
 	}
 }
 
@@ -151,6 +170,7 @@ func (m *Monitor) runTick() {
 	// On a grid, the heartbeats of a node's peers arrive together and share a wake-up.
 	m.nextTick = now.Add(TickInterval / 2).RoundUp(TickInterval)
 	m.timer.SetAt(m.nextTick)
+	m.Responder.tickTime.Store(int64(m.nextTick))
 	for _, peer := range m.peers.ListValues() {
 		interval := peer.Interval
 		if peer.GetDelay() > backoffDelay {
@@ -200,6 +220,11 @@ func (p *Peer) IsSlow() bool { return p.monitor.loop.Now() < p.slowUntil }
 
 // IsDown reports whether the connection has failed or a reply is timeout late.
 func (p *Peer) IsDown(timeout time.Duration) bool { return p.IsClosed || p.GetDelay() >= timeout }
+
+// HasFailed is IsDown for a caller that would replace the peer. It waits longer while this process is starved too.
+func (p *Peer) HasFailed(timeout time.Duration) bool {
+	return p.IsDown(timeout) && p.IsDown(timeout+p.monitor.GetStarvationDelay())
+}
 
 // HasExited reports whether the connection has closed sooner than a silence would have closed it.
 func (p *Peer) HasExited() bool {

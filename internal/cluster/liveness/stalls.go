@@ -23,6 +23,10 @@ const (
 	shortStallMemory = time.Minute
 	// repeatedStallCount is the number of stalls over stallThreshold, within shortStallMemory, that is not a coincidence.
 	repeatedStallCount = 3
+	// starvationWindow is the period whose stalls GetStarvationDelay adds up, to at most maxStarvationDelay.
+	// A longer delay would outlast a standby's grant.
+	starvationWindow   = 3 * time.Second
+	maxStarvationDelay = 1500 * time.Millisecond
 )
 
 type stall struct {
@@ -63,6 +67,19 @@ func (m *Monitor) GetLongestStall() (longest time.Duration) {
 		longest = max(longest, s.duration)
 	}
 	return longest
+}
+
+// GetStarvationDelay returns what this process adds to a timeout that blames a peer: the sum of its own recent
+// stalls, except the longest. A process that is short of CPU time would serve no better than a peer that is.
+func (m *Monitor) GetStarvationDelay() time.Duration {
+	var sum, longest time.Duration
+	for _, s := range slices.Backward(m.shortStalls) {
+		if m.loop.Now().Sub(s.endTime) > starvationWindow {
+			break
+		}
+		sum, longest = sum+s.duration, max(longest, s.duration)
+	}
+	return min(sum-longest, maxStarvationDelay)
 }
 
 // HasRepeatedStalls reports whether this process has repeatedly stalled for almost as long as a takeover takes.

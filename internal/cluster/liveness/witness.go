@@ -69,6 +69,12 @@ func (m *Monitor) RunAfter(delay time.Duration, callback func()) *eventloop.Time
 	return timer
 }
 
+func (m *Monitor) finishAnsweredProbes(address string, sendTime eventloop.Time) {
+	m.finishProbes(func(probe *witnessProbe) bool {
+		return probe.request.Address == address && sendTime >= probe.sendTime
+	}, wire.VerdictAlive)
+}
+
 func (m *Monitor) finishProbes(isFinished func(*witnessProbe) bool, verdict wire.Verdict) {
 	m.probes = slices.DeleteFunc(m.probes, func(probe *witnessProbe) bool {
 		if !isFinished(probe) {

@@ -11,11 +11,13 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/transport/tcp"
 )
 
@@ -57,6 +59,12 @@ type connection struct {
 	readByteCount int
 	handle        func(*wire.Envelope)
 	postedBytes   *semaphore.Weighted
+
+	// replyConnection carries this process's messages to the peer. It is nil until the loop has adopted the connection.
+	replyConnection atomic.Pointer[connection]
+	// isRunning means that the handshake is over. writeMutex guards writer and encoder from then on.
+	isRunning  atomic.Bool
+	writeMutex sync.Mutex
 
 	mutex sync.Mutex
 	queue []*wire.Envelope
@@ -135,11 +143,7 @@ func (c *connection) enqueue(envelope *wire.Envelope) (needsFlush bool) {
 
 // flush writes the queue without blocking. What is queued meanwhile is left to a new goroutine.
 func (c *connection) flush() {
-	c.mutex.Lock()
-	batch := c.queue
-	c.queue = nil
-	c.mutex.Unlock()
-	if err := c.writeFrames(batch); err != nil {
+	if err := c.writeQueue(); err != nil {
 		c.cancel(err)
 		return
 	}
@@ -150,8 +154,15 @@ func (c *connection) flush() {
 	}
 }
 
-func (c *connection) writeFrames(envelopes []*wire.Envelope) error {
-	for _, envelope := range envelopes {
+// writeQueue writes the queued envelopes, and then further.
+func (c *connection) writeQueue(further ...*wire.Envelope) error {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	c.mutex.Lock()
+	envelopes := c.queue
+	c.queue = nil
+	c.mutex.Unlock()
+	for _, envelope := range append(envelopes, further...) {
 		if err := c.encoder.Encode(newFrame(envelope)); err != nil {
 			return err
 		}
@@ -162,6 +173,7 @@ func (c *connection) writeFrames(envelopes []*wire.Envelope) error {
 // run exchanges frames until the connection ends, and returns the cause. It calls handle on the loop.
 func (c *connection) run(handle func(*wire.Envelope)) error {
 	c.handle = handle
+	c.isRunning.Store(true)
 	go c.flush()
 	for c.ctx.Err() == nil {
 		received, err := c.readFrame()
@@ -169,9 +181,23 @@ func (c *connection) run(handle func(*wire.Envelope)) error {
 			c.cancel(err)
 		} else if received.Envelope != nil {
 			c.received = append(c.received, received.Envelope)
+			c.answerHeartbeat(received.Envelope.Heartbeat)
 		}
 	}
 	return context.Cause(c.ctx)
+}
+
+// answerHeartbeat writes the interim reply to heartbeat, if that is not nil and one is due.
+func (c *connection) answerHeartbeat(heartbeat *wire.Heartbeat) {
+	sending := c.replyConnection.Load()
+	if heartbeat == nil || c.mesh.responder == nil || sending == nil || !sending.isRunning.Load() {
+		return
+	}
+	if reply := c.mesh.responder.AnswerHeartbeat(eventloop.ReadClock(), heartbeat); reply != nil {
+		if err := sending.writeQueue(&wire.Envelope{InterimReply: reply}); err != nil {
+			sending.cancel(err)
+		}
+	}
 }
 
 // Read is the decoder's source. It first posts the envelopes of the previous read, so that they share a pass.

@@ -68,6 +68,8 @@ type Mesh struct {
 	cancel           context.CancelFunc
 	handshakeLimiter *rate.Limiter
 	mismatchLog      rate.Sometimes
+	// responder is the handler, if that answers heartbeats off the loop.
+	responder wire.Responder
 
 	// The loop owns the remaining fields.
 	handler wire.Handler
@@ -112,6 +114,7 @@ func Listen(config Config) (*Mesh, error) {
 // Start directs input to handler. Call it before the Runner runs.
 func (m *Mesh) Start(handler wire.Handler) {
 	m.handler = handler
+	m.responder, _ = handler.(wire.Responder)
 	go m.acceptConnections()
 }
 
@@ -167,6 +170,7 @@ func (m *Mesh) takeOutput() func() {
 func (m *Mesh) addPeer(address string, sending *connection) *peer {
 	loop := m.config.Runner.Loop
 	added := &peer{address: address, sending: sending, receiveTime: loop.Now()}
+	sending.replyConnection.Store(sending)
 	added.idleTimer = loop.RunAfter(idleTimeout, func() {
 		if deadline := added.receiveTime.Add(idleTimeout); loop.Now() < deadline {
 			added.idleTimer.SetAt(deadline)
@@ -241,6 +245,7 @@ func (m *Mesh) adoptConnection(address string, accepted *connection) *peer {
 		source = m.addPeer(address, accepted)
 	}
 	source.accepted, source.receiving = accepted, accepted
+	accepted.replyConnection.Store(source.sending)
 	return source
 }
 

@@ -12,6 +12,7 @@ const MeshVersion = 2
 type Envelope struct {
 	Heartbeat      *Heartbeat
 	HeartbeatReply *HeartbeatReply
+	InterimReply   *InterimReply
 	WitnessRequest *WitnessRequest
 	WitnessReply   *WitnessReply
 	Alert          *Alert

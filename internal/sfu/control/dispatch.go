@@ -8,7 +8,10 @@ import (
 // HandleEnvelope implements wire.Handler.
 func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 	n.cluster.RecordInput()
-	n.recordInput(address)
+	// An interim reply can overtake the notice of a takeover, so it is no evidence for a beacon.
+	if envelope.InterimReply == nil {
+		n.recordInput(address)
+	}
 	switch {
 	case envelope.Heartbeat != nil:
 		n.handleHeartbeat(address, envelope.Heartbeat)
@@ -16,6 +19,8 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 		n.monitor.HandleReply(address, envelope.HeartbeatReply)
 		n.mergePeerStatus(address, envelope.HeartbeatReply.Store)
 		n.handlePeerReply(address, envelope.HeartbeatReply.Load)
+	case envelope.InterimReply != nil:
+		n.monitor.HandleInterimReply(address, envelope.InterimReply)
 	case envelope.WitnessRequest != nil:
 		n.monitor.HandleWitnessRequest(address, envelope.WitnessRequest)
 	case envelope.WitnessReply != nil:

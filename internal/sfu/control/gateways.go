@@ -6,8 +6,14 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/gatewaylink"
 )
+
+// AnswerHeartbeat implements wire.Responder. Unlike the other methods of Node, it is safe for concurrent use.
+func (n *Node) AnswerHeartbeat(now eventloop.Time, heartbeat *wire.Heartbeat) *wire.InterimReply {
+	return n.monitor.Responder.AnswerHeartbeat(now, heartbeat, n.config.Workers.GetLongestStall(now))
+}
 
 func (n *Node) handleHeartbeat(address string, heartbeat *wire.Heartbeat) {
 	reply := &wire.HeartbeatReply{SendTime: heartbeat.SendTime, Incarnation: n.self.Incarnation}

@@ -13,7 +13,7 @@ import (
 
 func (n *Node) startScheduler() {
 	n.workers = scheduler.NewPool(scheduler.Config{
-		Loop: n.loop, Workers: n.config.Workers, GetRunningTime: n.monitor.GetRunningTime,
+		Loop: n.loop, Workers: n.config.Workers, GetRunningTime: n.monitor.GetRunningTime, Responder: &n.monitor.Responder,
 		MaxParticipants: n.config.MaxParticipants, EgressLimit: n.config.EgressLimit,
 	})
 	n.restarts = scheduler.NewRestartQueue(n.loop, n.config.Workers.GetCount(), (*session.Session).RestartIfNeeded)

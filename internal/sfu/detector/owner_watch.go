@@ -181,5 +181,6 @@ func (w *OwnerWatch) advanceSilenceCheck() {
 
 // hasLostClients reports whether the owner still hears no client silenceMargin after they have answered this node.
 func (w *OwnerWatch) hasLostClients() bool {
-	return w.silenceResponseTime != 0 && w.peer.AnsweredTime.Add(w.peer.RoundTrip/2).Sub(w.silenceResponseTime) >= silenceMargin
+	margin := silenceMargin + w.cluster.Monitor.GetStarvationDelay()
+	return w.silenceResponseTime != 0 && w.peer.AnsweredTime.Add(w.peer.RoundTrip/2).Sub(w.silenceResponseTime) >= margin
 }

@@ -59,7 +59,7 @@ func (r *Replica) advance(evidence ownerEvidence, store StoreState) Verdict {
 	}
 	hasRestarted := peer.AnsweredTime > r.openTime && peer.Incarnation != r.owner.Incarnation
 	isCertain := evidence.isDead || hasRestarted || evidence.hasLostClients
-	isSilent := evidence.silence >= r.getSuspicionTimeout()
+	isSilent := evidence.silence >= r.getSuspicionTimeout()+w.cluster.Monitor.GetStarvationDelay()
 	hasFailed := isCertain || isSilent && w.isRecent(w.cluster.clientSilenceTime)
 	if isSilent && !hasFailed {
 		w.advanceContactProof()

@@ -73,7 +73,7 @@ func (l *lookup) queryHolders() {
 		l.claimRoom()
 		return
 	}
-	l.timer = l.Monitor.RunAfter(QueryTimeout+roundTrip, func() {
+	l.timer = l.Monitor.RunAfter(QueryTimeout+roundTrip+l.Monitor.GetStarvationDelay(), func() {
 		if l.request.MayBePartitioned || !l.request.HasLostMedia && l.Store.WasRecentlyLate() {
 			l.finish(wire.Location{Owner: l.header.Owner})
 		} else {

@@ -4,8 +4,11 @@
 package mediaplane
 
 import (
+	"time"
+
 	"github.com/curvato/steadycall/internal/media/forwarder"
 	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/transport/ice"
 	"github.com/curvato/steadycall/internal/transport/secure"
 	"github.com/curvato/steadycall/protocol"
@@ -21,6 +24,9 @@ type Workers interface {
 	// ListEligible returns the workers that may serve room. The caller must not modify the result.
 	ListEligible(room string) []int
 	Send(workerIndex int, command Command)
+	// GetLongestStall returns the longest time for which a worker has been in a pass without progress.
+	// It is safe for concurrent use.
+	GetLongestStall(now eventloop.Time) time.Duration
 }
 
 // RoomKey identifies one node's term in a room: its role under one epoch.

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/transport/dtls"
 	"github.com/curvato/steadycall/internal/transport/stream"
@@ -124,4 +125,12 @@ func (s *Server) ListEligible(string) []int { return s.shardIndexes }
 func (s *Server) Send(workerIndex int, command mediaplane.Command) {
 	h := s.shards[workerIndex]
 	h.runner.Post(func() { h.worker.HandleCommand(command) })
+}
+
+// GetLongestStall returns the longest time for which a worker has been in a pass without progress.
+func (s *Server) GetLongestStall(now eventloop.Time) (longest time.Duration) {
+	for _, h := range s.shards {
+		longest = max(longest, h.runner.GetStall(now))
+	}
+	return longest
 }

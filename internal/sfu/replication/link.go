@@ -67,7 +67,7 @@ func (l *Link) IsLive() bool { return l.ackedSequence > 0 && !l.HasFailed() }
 
 // HasFailed reports whether the standby has declined its grant, is silent, or has restarted.
 func (l *Link) HasFailed() bool {
-	return l.isDeclined || l.Peer.IsDown(detector.StandbyTimeout) ||
+	return l.isDeclined || l.Peer.HasFailed(detector.StandbyTimeout) ||
 		l.Peer.Incarnation != 0 && l.Peer.Incarnation != l.Incarnation
 }
 

@@ -35,6 +35,8 @@ type Config struct {
 	Workers mediaplane.Workers
 	// GetRunningTime reads a clock that stops while the process is stalled.
 	GetRunningTime func() eventloop.RunningTime
+	// Responder is told of each probe.
+	Responder *liveness.Responder
 	// MaxParticipants is the admission limit; 0 derives it from the worker count.
 	MaxParticipants int
 	// EgressLimit caps the node's total egress; 0 means no limit.
@@ -109,7 +111,7 @@ func NewPool(config Config) *Pool {
 // RunIfResponsive calls reply at once unless a probe is overdue, and otherwise
 // when every worker has answered. So a hung worker silences the whole node.
 func (p *Pool) RunIfResponsive(address string, reply func()) {
-	isOverdue := p.config.Loop.Now().Sub(p.probeTime) >= liveness.TickInterval/2
+	isOverdue := p.config.Loop.Now().Sub(p.probeTime) >= liveness.MinLag
 	if isOverdue && p.outstandingCount > 0 {
 		p.heldReplies.Put(address, reply)
 		return
@@ -129,6 +131,7 @@ func (p *Pool) IsHung(timeout time.Duration) bool {
 func (p *Pool) sendProbes() {
 	p.probeSequence++
 	p.probeTime, p.probeRunningTime, p.outstandingCount = p.config.Loop.Now(), p.config.GetRunningTime(), len(p.replies)
+	p.config.Responder.RecordProbe(p.probeTime)
 	p.egressDemands = p.egressDemands[:0]
 	for _, reply := range p.replies {
 		p.egressDemands = append(p.egressDemands, reply.EgressDemands...)
@@ -148,6 +151,7 @@ func (p *Pool) HandleProbeReply(reply mediaplane.ProbeReply) (result ProbeResult
 	if p.outstandingCount--; p.outstandingCount > 0 {
 		return result, false
 	}
+	p.config.Responder.RecordProbeEnd()
 	result.Delay = p.config.GetRunningTime().Sub(p.probeRunningTime)
 	for _, reply := range p.replies {
 		result.ReceivedCount += reply.PacketsIn

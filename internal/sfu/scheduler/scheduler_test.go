@@ -19,6 +19,8 @@ type fakeWorkers struct{ sessionCounts []int }
 
 func (w *fakeWorkers) GetCount() int { return len(w.sessionCounts) }
 
+func (w *fakeWorkers) GetLongestStall(eventloop.Time) time.Duration { return 0 }
+
 func (w *fakeWorkers) ListEligible(string) (indexes []int) {
 	for index := range w.sessionCounts {
 		indexes = append(indexes, index)
@@ -35,7 +37,8 @@ func (w *fakeWorkers) Send(workerIndex int, command mediaplane.Command) {
 func newPool(workerCount int) (*scheduler.Pool, *fakeWorkers, *eventloop.Loop) {
 	loop, workers := eventloop.New(startTime), &fakeWorkers{make([]int, workerCount)}
 	getRunningTime := func() eventloop.RunningTime { return eventloop.RunningTime(loop.Now()) }
-	return scheduler.NewPool(scheduler.Config{Loop: loop, Workers: workers, GetRunningTime: getRunningTime}), workers, loop
+	config := scheduler.Config{Loop: loop, Workers: workers, GetRunningTime: getRunningTime, Responder: &liveness.Responder{}}
+	return scheduler.NewPool(config), workers, loop
 }
 
 func TestSessionsAreAssignedToWorkers(t *testing.T) {

@@ -43,6 +43,8 @@ func (testWorkers) GetCount() int                { return 1 }
 func (testWorkers) ListEligible(string) []int    { return []int{0} }
 func (testWorkers) Send(int, mediaplane.Command) {}
 
+func (testWorkers) GetLongestStall(eventloop.Time) time.Duration { return 0 }
+
 // testEntry is an attached member.
 type testEntry struct {
 	state      wire.MemberState
@@ -68,7 +70,7 @@ func newNode() *testNode {
 	service := section.NewService(section.Config{
 		Loop: n.loop, Random: rand.New(rand.NewPCG(1, 2)), RecordStart: func() {}, Monitor: monitor,
 		Workers: scheduler.NewPool(scheduler.Config{Loop: n.loop, Workers: testWorkers{},
-			GetRunningTime: monitor.GetRunningTime}),
+			GetRunningTime: monitor.GetRunningTime, Responder: &monitor.Responder}),
 		Cluster:   &detector.Cluster{Loop: n.loop, Monitor: monitor},
 		MediaPath: detector.NewMediaPath(n.loop, monitor.GetRunningTime, logger),
 	})

@@ -39,7 +39,12 @@ func newLimitedNode(i *instance) *limitedNode {
 
 // readMessage posts input once a goroutine has read it from its connection.
 func (n *limitedNode) readMessage(input controlInput) {
-	n.goroutines.AddJob(input.transfer, func() { n.postInput(input) })
+	n.goroutines.AddJob(input.transfer, func() {
+		if input.handleRead != nil {
+			input.handleRead()
+		}
+		n.postInput(input)
+	})
 }
 
 func (n *limitedNode) postInput(input controlInput) {

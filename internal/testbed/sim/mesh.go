@@ -43,8 +43,31 @@ func (i *instance) Send(address string, envelope *wire.Envelope) {
 	if connection.segmentTime != i.loop.Now() {
 		connection.segmentTime, cost.transfer = i.loop.Now(), i.sim.costs.Segment
 	}
-	connection.socket.sendMessage(cost, func() {
-		connection.remote.socket.instance.receiveEnvelope(i.process.name, connection.remote, envelope)
+	if envelope.Heartbeat != nil {
+		cost.handleRead = func() { connection.remote.socket.instance.answerHeartbeat(i.process.name, envelope.Heartbeat) }
+	}
+	connection.socket.sendMessage(cost, func() { connection.deliverEnvelope(envelope) })
+}
+
+func (c *meshConnection) deliverEnvelope(envelope *wire.Envelope) {
+	c.remote.socket.instance.receiveEnvelope(c.socket.instance.process.name, c.remote, envelope)
+}
+
+// answerHeartbeat sends the interim reply of a limitedNode from its goroutines, if one is due.
+func (i *instance) answerHeartbeat(address string, heartbeat *wire.Heartbeat) {
+	reply, peer := i.node.AnswerHeartbeat(i.sim.scheduler.Now(), heartbeat), i.peers[address]
+	if reply == nil || peer == nil {
+		return
+	}
+	connection, envelope := peer.connections[0], &wire.Envelope{InterimReply: reply}
+	cost := i.sim.estimateEnvelope(envelope)
+	cost.transfer = i.sim.costs.Segment
+	i.limited.goroutines.AddJob(cost.transfer+cost.handling, func() {
+		if socket := connection.socket; !socket.isClosed {
+			socket.pipe.send(cost.byteCount, func() {
+				socket.remote.handleInput(cost, func() { connection.deliverEnvelope(envelope) })
+			})
+		}
 	})
 }
 

@@ -21,6 +21,8 @@ type messageCost struct {
 	// transfer is the cost of writing or reading the message, and handling that of its work on the control loop.
 	transfer, handling time.Duration
 	isUrgent           bool
+	// handleRead, if it is set, runs on the goroutine that has read the message.
+	handleRead func()
 }
 
 // estimateEnvelope returns the cost of an envelope that shares its TCP segment with an earlier one.

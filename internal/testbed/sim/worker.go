@@ -74,6 +74,9 @@ type workerSet struct{ instance *instance }
 
 func (s workerSet) GetCount() int { return len(s.instance.routers) }
 
+// GetLongestStall returns 0, since a simulated worker stops only with its process.
+func (workerSet) GetLongestStall(eventloop.Time) time.Duration { return 0 }
+
 // ListEligible keeps a room's media inside the partition of its clients.
 func (s workerSet) ListEligible(room string) []int {
 	return s.instance.sim.getPartition(room).workerIndexes

@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -41,6 +42,8 @@ type Runner struct {
 	// load is the recent share of time spent in passes, as of loadTime.
 	load     float64
 	loadTime eventloop.Time
+	// progressTime is when the current pass started its latest step, or 0 between passes.
+	progressTime atomic.Int64
 
 	mutex     sync.Mutex
 	posted    []func()
@@ -93,6 +96,14 @@ func (r *Runner) SetReceiveInterval(interval time.Duration) { r.receiveInterval 
 // GetBusyTime returns the time that the Runner has spent in passes.
 func (r *Runner) GetBusyTime() time.Duration { return r.busyTime }
 
+// GetStall returns how long the current pass has been in one step, or 0 between passes. It is safe for concurrent use.
+func (r *Runner) GetStall(now eventloop.Time) time.Duration {
+	if progressTime := eventloop.Time(r.progressTime.Load()); progressTime != 0 {
+		return now.Sub(progressTime)
+	}
+	return 0
+}
+
 // Run handles datagrams, posted functions and timers, in that order, until ctx
 // ends. It then closes the sockets.
 func (r *Runner) Run(ctx context.Context) { RunGroup(ctx, []*Runner{r}) }
@@ -107,18 +118,23 @@ func (r *Runner) runPass(start eventloop.Time, readable []*Socket) (didWork bool
 		return false
 	}
 	r.Loop.SetNow(start)
+	r.progressTime.Store(int64(start))
+	defer r.progressTime.Store(0)
 	for _, socket := range readable {
 		for range maxBatchesPerPass {
 			if socket.isClosed || !r.batches.receiver.receiveBatch(socket) {
 				break
 			}
+			r.progressTime.Store(int64(eventloop.ReadClock()))
 		}
 	}
 	for _, callback := range r.running {
 		callback()
 	}
 	clear(r.running)
-	r.Loop.RunDue(eventloop.ReadClock())
+	now := eventloop.ReadClock()
+	r.progressTime.Store(int64(now))
+	r.Loop.RunDue(now)
 	r.batches.queue.flush()
 	end := eventloop.ReadClock()
 	r.addBusyTime(end, end.Sub(start))

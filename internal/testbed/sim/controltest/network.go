@@ -79,12 +79,37 @@ func (i *instance) Send(address string, envelope *wire.Envelope) {
 		if !slices.Contains(receiver.peers, source) {
 			receiver.peers = append(receiver.peers, source)
 		}
+		if envelope.Heartbeat != nil {
+			receiver.answerHeartbeat(i, envelope.Heartbeat)
+		}
 		receiver.postInput(input{func() {
 			receiver.chargeCPUTime(cost)
 			receiver.handler.HandleEnvelope(source.Address, envelope)
 		}, envelope.IsUrgent()})
 	}
 	i.output = append(i.output, func() { i.connect(receiver, func() { c.enqueue(source, target, deliver) }) })
+}
+
+// answerHeartbeat sends the interim reply, if one is due. Its cost delays the reply and the control loop.
+func (i *instance) answerHeartbeat(sender *instance, heartbeat *wire.Heartbeat) {
+	p, c := i.process, i.process.cluster
+	if p.Node == nil || p.isPaused {
+		return
+	}
+	reply := p.Node.AnswerHeartbeat(c.Loop.Now().Add(i.startOffset), heartbeat)
+	if reply == nil {
+		return
+	}
+	const cost = envelopeCost + segmentCost
+	i.chargeCPUTime(cost)
+	c.Loop.RunAfter(i.getDuration(2*cost), func() {
+		c.enqueue(p, sender.process, func() {
+			sender.post(func() {
+				sender.chargeCPUTime(cost)
+				sender.handler.HandleEnvelope(p.Address, &wire.Envelope{InterimReply: reply})
+			})
+		})
+	})
 }
 
 // Execute implements store.Store.

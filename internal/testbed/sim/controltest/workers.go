@@ -27,6 +27,8 @@ var fingerprint = "sha-256 " + strings.Repeat("AB:", 31) + "AB"
 type Workers struct {
 	// IsHung stops the workers, and leaves the control loop running.
 	IsHung bool
+	// progressTime is when they last ran.
+	progressTime eventloop.Time
 	// ProbeDelay is how long a probe waits behind the workers' backlog.
 	ProbeDelay time.Duration
 	// CPUPerSession and EgressPerSession are the load of each owned session.
@@ -128,6 +130,14 @@ func (w *Workers) ReportIgnoredNomination(client *Client) {
 	}
 }
 
+// GetLongestStall implements mediaplane.Workers.
+func (w *Workers) GetLongestStall(now eventloop.Time) time.Duration {
+	if w.IsHung {
+		return now.Sub(w.progressTime)
+	}
+	return 0
+}
+
 // Send implements mediaplane.Workers.
 func (w *Workers) Send(workerIndex int, command mediaplane.Command) {
 	if w.IsHung {
@@ -193,6 +203,7 @@ func (w *Workers) runChecks() {
 	if w.IsHung {
 		return
 	}
+	w.progressTime = w.instance.loop.Now()
 	for index := range w.totals {
 		w.totals[index].EgressDemands = nil
 	}

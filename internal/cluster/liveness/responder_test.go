@@ -1,0 +1,56 @@
+package liveness
+
+import (
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
+)
+
+const testStartTime = eventloop.Time(time.Hour)
+
+func TestInterimReplyIsSentWhileALoopIsBehindAndNoneHangs(t *testing.T) {
+	const ms = time.Millisecond
+	for name, test := range map[string]struct {
+		tickLag, probeLag, workerStall time.Duration
+		// expectedLagMillis is 0 for no reply.
+		expectedLagMillis int
+	}{
+		"on time":                {tickLag: 10 * ms, probeLag: 10 * ms},
+		"control loop is behind": {tickLag: 600 * ms, expectedLagMillis: 600},
+		"worker is behind":       {probeLag: 300 * ms, workerStall: 20 * ms, expectedLagMillis: 300},
+		"control loop hangs":     {tickLag: 1100 * ms},
+		"worker hangs in a pass": {probeLag: 110 * ms, workerStall: 110 * ms},
+		"worker runs no pass":    {probeLag: 1100 * ms},
+	} {
+		responder := &New(eventloop.New(testStartTime), &recordingNetwork{}, func() {}).Responder
+		now := testStartTime.Add(TickInterval + test.tickLag)
+		if test.probeLag > 0 {
+			responder.RecordProbe(now.Add(-test.probeLag))
+		}
+		actualLagMillis := 0
+		if reply := responder.AnswerHeartbeat(now, &wire.Heartbeat{}, test.workerStall); reply != nil {
+			actualLagMillis = reply.LagMillis
+		}
+		if actualLagMillis != test.expectedLagMillis {
+			t.Errorf("%s: expected a lag of %d ms, actual %d ms", name, test.expectedLagMillis, actualLagMillis)
+		}
+	}
+}
+
+func TestInterimReplyEndsTheDelayAndProvesNoState(t *testing.T) {
+	loop, network := eventloop.New(testStartTime), &recordingNetwork{}
+	monitor := New(loop, network, func() {})
+	peer := monitor.Watch("node", TickInterval, 0)
+	loop.RunFor(120 * time.Millisecond)
+	monitor.HandleWitnessRequest("standby", &wire.WitnessRequest{Address: "node"})
+	monitor.HandleInterimReply("node", &wire.InterimReply{SendTime: loop.Now(), LagMillis: 120})
+	if peer.GetDelay() != 0 || !peer.IsSlow() || peer.AnsweredTime != 0 {
+		t.Errorf("expected a slow peer with no delay and no AnsweredTime, actual %t, %s and %d",
+			peer.IsSlow(), peer.GetDelay(), peer.AnsweredTime)
+	}
+	if len(network.verdicts) != 1 || network.verdicts[0] != wire.VerdictAlive {
+		t.Errorf("verdicts are %v, expected only VerdictAlive", network.verdicts)
+	}
+}
