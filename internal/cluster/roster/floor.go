@@ -128,6 +128,7 @@ func (h *Header) SkipUsedNumbers(evidence Evidence, wallTime time.Time) {
 	}
 	if floor.Version > known.Version {
 		h.LostVersions = VersionRange{known.Version, floor.Version}
+		h.markMessagesUnverified()
 	}
 	h.Version, h.LastEpoch = floor.Version, floor.Epoch
 	if !h.IsStored() {

@@ -33,10 +33,20 @@ type MessagePosition struct {
 	// StartOffset and EndOffset delimit the stored entries. An entry's offset is the total size of all before it.
 	StartOffset uint64 `json:"start,omitzero"`
 	EndOffset   uint64 `json:"end,omitzero"`
+	// UnverifiedVersion is the roster version at which the room has continued from a backup or a standby's Copy, or 0.
+	// Messages after that state are lost, and only the members up to this version can tell whether there were any.
+	UnverifiedVersion uint64 `json:"unverified,omitzero"`
 }
 
 // MayHaveMessages reports whether the room may ever have delivered a message.
 func (p MessagePosition) MayHaveMessages() bool { return !p.IsTracked || p.LastIndex != 0 }
+
+// markMessagesUnverified applies to a header that may precede the last one that its room has committed.
+func (h *Header) markMessagesUnverified() {
+	if h.MemberCount > 0 {
+		h.Messages.UnverifiedVersion = h.Version
+	}
+}
 
 // MessageWrite is the data log's part of a roster transaction.
 type MessageWrite struct {

@@ -92,6 +92,7 @@ func replaceRoom(loop *eventloop.Loop, target store.Store, stored Header, source
 	room := w.header.Room
 	if !w.header.IsStored() {
 		w.header.LastEpoch = max(w.header.LastEpoch+epochJump, stored.LastEpoch)
+		w.header.markMessagesUnverified()
 		w.header.encode()
 	}
 	// The first write compares stored, and so fails if the keys have changed since it was read.
@@ -102,6 +103,9 @@ func replaceRoom(loop *eventloop.Loop, target store.Store, stored Header, source
 			return
 		}
 		w.operations = listDifference(result.Entries[0], listMemberPuts(source))
+		if stored.IsOtherRoom(w.header) {
+			w.operations = slices.Insert(w.operations, 0, schema.NewPrefixOperation(store.Delete, GetMessagePrefix(room)))
+		}
 		for _, removal := range source.Removals {
 			w.operations = append(w.operations, removal.newPut(room))
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // The windows of the data messages from a node to a gateway. A node sends no further one while a window is
@@ -57,6 +58,25 @@ type PayloadRange struct {
 	FirstIndex, LastIndex uint64
 }
 
+// MessageKey identifies one committed value of a room's message keys.
+type MessageKey struct {
+	// Offset is that of an entry. For a summary it is that of the first entry that has stayed in the store.
+	Offset    uint64
+	IsSummary bool
+	// LastIndex is that of the last message that the value covers.
+	LastIndex uint64
+	ByteCount int
+}
+
+// MessageFragment has the Bytes of a key's value from index Start.
+type MessageFragment struct {
+	// CreationTime is that of the room's header.
+	CreationTime eventloop.WallTime
+	Key          MessageKey
+	Start        int
+	Bytes        []byte
+}
+
 // PayloadMessage moves payloads between nodes. It is a Copy, a Request, or the answer to one.
 type PayloadMessage struct {
 	Room string
@@ -64,9 +84,10 @@ type PayloadMessage struct {
 	Incarnation uint64
 	// ID is chosen by the sender of a Copy or Request, and repeated in the answer.
 	ID uint64
-	// Copy asks a standby to keep payloads. It answers with IsAck.
-	Copy  []Payload
-	IsAck bool
+	// Copy and Fragments ask a standby to keep payloads and committed keys. It answers with IsAck.
+	Copy      []Payload
+	Fragments []MessageFragment
+	IsAck     bool
 	// Request asks any node for payloads. It answers with IsReply, and with an empty Reply if it lacks the first of
 	// each range.
 	Request []PayloadRange

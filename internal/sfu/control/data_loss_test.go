@@ -39,27 +39,141 @@ func TestNewMessagesDoNotWaitForTheByteBudgetToStoreALostLog(t *testing.T) {
 	checkDataGapCount(t, 0, clients...)
 }
 
-func TestLossOfTheStoreWithTheOwnerIsReportedIfTheRoomHadMessages(t *testing.T) {
+func TestChangeOfOwnerDuringALossOfTheStoreLosesNoMessage(t *testing.T) {
+	for faultName, applyFault := range map[string]func(c *cluster, owner, standby *process){
+		"owner restarts": func(_ *cluster, owner, _ *process) { owner.Restart() },
+		"owner and first standby restart": func(_ *cluster, owner, standby *process) {
+			owner.Restart()
+			standby.Restart()
+		},
+		"standbys restart, and the owner drains": func(c *cluster, owner, _ *process) {
+			for _, standby := range c.ListStandbys(room) {
+				standby.Restart()
+			}
+			owner.Run(func() { owner.Node.Drain(func() { c.Loop.RunAfter(0, owner.Kill) }) })
+		},
+		"standbys exit, and later the owner": func(c *cluster, owner, _ *process) {
+			for _, node := range append(c.ListStandbys(room), owner) {
+				node.Kill()
+				c.Loop.RunFor(3 * time.Second)
+				defer node.Restart()
+			}
+		},
+		"owner drains": func(c *cluster, owner, _ *process) {
+			owner.Run(func() { owner.Node.Drain(func() { c.Loop.RunAfter(0, owner.Kill) }) })
+		},
+		"owner hangs": func(c *cluster, owner, _ *process) {
+			owner.SetPaused(true)
+			c.Loop.RunAfter(4*time.Second, func() { owner.SetPaused(false) })
+		},
+		"owner is cut off": func(c *cluster, owner, _ *process) {
+			cutOff(c, []*process{owner}, true)
+			c.Loop.RunAfter(4*time.Second, func() { healPartition(c) })
+		},
+	} {
+		for _, isRollback := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, rollback %t", faultName, isRollback), func(t *testing.T) {
+				t.Parallel()
+				c := controltest.New(t, controltest.Options{NodeCount: 5})
+				clients, image := c.StartRoom(room, 3), memstore.New()
+				clients[2].IsOffline = true
+				expected := sendNumberedData(c, clients[0], "earlier ", 150, 25*time.Millisecond)
+				if isRollback {
+					image.Restore(c.Database)
+				}
+				expected = append(expected, sendNumberedData(c, clients[1], largestText[:20_000], 20, 100*time.Millisecond)...)
+				// The sender misses the echo of this message, and so repeats it to the next owner.
+				expected = append(expected, sendNumberedData(c, clients[0], "unechoed ", 1, 3*time.Millisecond)...)
+				clients[0].IsOffline = true
+				c.WaitUntil(time.Second, "the message is delivered", func() bool { return len(clients[1].Data) == len(expected) })
+				c.Loop.RunFor(5 * time.Millisecond)
+				if clients[0].GetPendingCount() != 1 {
+					t.Fatal("the sender has its echo, expected a pending message")
+				}
+				c.IsStoreDown = true
+				owner, standby := c.GetRoles(room)
+				applyFault(c, owner, standby)
+				loseStore(c, image)
+				c.Loop.RunFor(10 * time.Second)
+				clients[0].IsOffline, clients[2].IsOffline = false, false
+				expected = append(expected, sendNumberedData(c, clients[0], "later ", 1, 5*time.Second)...)
+				checkDataTexts(t, expected, clients...)
+				checkDataGapCount(t, 0, clients...)
+			})
+		}
+	}
+}
+
+func TestReferencedMessagesSurviveALossOfTheStoreWithTheOwner(t *testing.T) {
 	t.Parallel()
+	c, clients, expected := startRoomWithReferences(t, 3)
+	loseStoreWithOwner(c)
+	clients[2].IsOffline = false
+	c.Loop.RunFor(5 * time.Second)
+	checkDataTexts(t, expected, clients...)
+	checkDataGapCount(t, 0, clients...)
+}
+
+func loseStoreWithOwner(c *cluster) {
+	owner, _ := c.GetRoles(room)
+	for _, standby := range c.ListStandbys(room) {
+		owner.ResetConnection(standby)
+	}
+	owner.Kill()
+	loseStore(c, memstore.New())
+	healPartition(c)
+	owner.Restart()
+	c.Loop.RunFor(8 * time.Second)
+}
+
+// The owner reaches no standby, so it and the store have the only copies of a message.
+func TestLossOfEveryCopyOfAMessageIsReported(t *testing.T) {
+	for _, copiedCount := range []int{0, 2} {
+		for _, senderReturn := range []string{"at once", "late", "never"} {
+			t.Run(fmt.Sprintf("%d copied messages, the sender returns %s", copiedCount, senderReturn), func(t *testing.T) {
+				t.Parallel()
+				c := controltest.New(t, controltest.Options{})
+				clients := c.StartRoom(room, 2)
+				sender, receiver := clients[0], clients[1]
+				sender.SendsFirstPending, receiver.IsOffline = true, true
+				expected := sendNumberedData(c, sender, "copied ", copiedCount, 50*time.Millisecond)
+				owner, _ := c.GetRoles(room)
+				owner.SetBlockedPeers(c.ListStandbys(room)...)
+				checkDataTexts(t, append(expected, sendNumberedData(c, sender, "lost ", 1, 50*time.Millisecond)...), sender)
+				sender.IsOffline = senderReturn != "at once"
+				loseStoreWithOwner(c)
+				receiver.IsOffline = false
+				c.Loop.RunFor(2 * time.Second)
+				sender.IsOffline = senderReturn == "never"
+				c.WaitUntil(40*time.Second, "the receiver is told", func() bool { return len(receiver.DataGaps) > 0 })
+				newcomer := startDataClient(c, c.Gateways[0])
+				later := sendNumberedData(c, newcomer, "later ", 1, 2*time.Second)
+				killRoomOwner(c)
+				c.Loop.RunFor(3 * time.Second)
+				checkDataTexts(t, append(expected, later...), receiver)
+				checkDataGapCount(t, 1, receiver)
+				checkDataGapCount(t, 0, newcomer)
+			})
+		}
+	}
+}
+
+func TestMemberThatVanishesAfterShowingItsPositionCausesNoGap(t *testing.T) {
 	for messageCount := range 2 {
-		c := controltest.New(t, controltest.Options{})
-		clients := c.StartRoom(room, 2)
-		clients[0].SendsFirstPending, clients[1].IsOffline = true, true
-		sendNumberedData(c, clients[0], "lost ", messageCount, 50*time.Millisecond)
-		owner, _ := c.GetRoles(room)
-		owner.Kill()
-		c.Database.Restore(memstore.New())
-		c.Loop.RunFor(time.Second)
-		owner.Restart()
-		c.Loop.RunFor(8 * time.Second)
-		clients[1].IsOffline = false
-		newcomer := startDataClient(c, c.Gateways[0])
-		expected := sendNumberedData(c, clients[0], "later ", 1, 2*time.Second)
-		killRoomOwner(c)
-		c.Loop.RunFor(3 * time.Second)
-		checkDataTexts(t, expected, clients[1], newcomer)
-		checkDataGapCount(t, messageCount, clients[1])
-		checkDataGapCount(t, 0, newcomer)
+		t.Run(fmt.Sprint(messageCount, " messages"), func(t *testing.T) {
+			t.Parallel()
+			c := controltest.New(t, controltest.Options{})
+			clients := c.StartRoom(room, 2)
+			expected := sendNumberedData(c, clients[0], "", messageCount, 50*time.Millisecond)
+			loseStoreWithOwner(c)
+			clients[0].IsOffline = true
+			c.Loop.RunFor(2 * time.Second)
+			killRoomOwner(c)
+			c.WaitUntil(time.Minute, "the sender has timed out", func() bool { return len(clients[1].Members) == 1 })
+			c.Loop.RunFor(time.Second)
+			checkDataTexts(t, expected, clients[1])
+			checkDataGapCount(t, 0, clients[1])
+		})
 	}
 }
 

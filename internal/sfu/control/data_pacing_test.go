@@ -21,6 +21,9 @@ func countPayloadBytes(envelope *wire.Envelope) (byteCount int) {
 		for _, payload := range slices.Concat(message.Copy, message.Reply) {
 			byteCount += len(payload.Message.Data.Text)
 		}
+		for _, fragment := range message.Fragments {
+			byteCount += len(fragment.Bytes)
+		}
 	}
 	return byteCount
 }

@@ -57,11 +57,11 @@ func (n generationReporter) WriteCopies(target roster.ReportTarget, done func())
 		if r.archiveRoster(); r.roster.GetWriter() != nil {
 			// The write fails if the store has a later state of the room, or a later room of its name.
 			r.roster.GetWriter().StageHeader()
-			r.roster.RewriteDataLog()
 		}
 	}
 	n.archive.RemoveExpiredRosters(n.isRoomHeld)
-	n.archive.StartReport(target, done)
+	n.payloads.EndReport()
+	n.archive.StartReport(target, func() { n.payloads.StartReport(target, done) })
 }
 
 func (n generationReporter) WriteReport(target store.Store, generationID string, done func(error)) {
@@ -77,6 +77,7 @@ func (n generationReporter) WriteReport(target store.Store, generationID string,
 
 func (n generationReporter) HandleOpen(hasMissed bool) {
 	n.clock.HandleLoss()
+	n.payloads.EndReport()
 	if n.archive.EndReport(); hasMissed {
 		n.startIncarnation()
 		n.registerSelf()

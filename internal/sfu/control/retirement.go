@@ -30,6 +30,7 @@ func (n *Node) startIncarnation() {
 		standby.close()
 	}
 	n.archive.Clear()
+	n.payloads.Clear()
 	n.self.Incarnation, n.hasRegistered = n.config.Random.Uint64()|1, false
 }
 

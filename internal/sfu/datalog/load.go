@@ -22,6 +22,8 @@ const maxLoadStepBytes = 64 << 10
 type loader struct {
 	// nextOffset starts the next page.
 	nextOffset uint64
+	// entryEndOffset follows the latest entry.
+	entryEndOffset uint64
 	// lastMemberID is the roster version at the claim.
 	lastMemberID protocol.MemberID
 	// clock is the latest known value of the log's clock. It does not run during the load.
@@ -34,7 +36,8 @@ type loader struct {
 // Until IsLoaded, the caller passes HandlePage the Writer's FirstMessagePage, and then the result of each GetNextRead.
 func Open(header roster.Header, status wire.DataStatus, cache *PayloadCache) *Log {
 	return &Log{
-		room: header.Room, owner: header.Owner, position: header.Messages, pendingSequences: map[protocol.MemberID]uint32{},
+		room: header.Room, creationTime: header.CreationTime, owner: header.Owner, position: header.Messages,
+		pendingSequences: map[protocol.MemberID]uint32{},
 		loader: &loader{
 			nextOffset: header.Messages.StartOffset, lastMemberID: protocol.MemberID(header.Version), clock: status.Clock,
 		},
@@ -73,10 +76,14 @@ func (l *Log) HandlePage(now eventloop.Time, page []store.Entry) (remaining []st
 }
 
 func (l *Log) loadSummary(stored store.Entry) (err error) {
-	l.expired, err = schema.Decode[summary](stored)
+	if l.expired, err = schema.Decode[summary](stored); err != nil {
+		return err
+	}
 	l.committed.addSummary(&l.expired)
-	l.committedIndex, l.retention.prunedIndex = l.expired.LastIndex, l.expired.LastIndex
-	return err
+	lastIndex := l.expired.LastIndex
+	l.committedIndex, l.storedIndex, l.retention.prunedIndex = lastIndex, lastIndex, lastIndex
+	l.mirrorValue(wire.MessageKey{Offset: l.position.StartOffset, IsSummary: true, LastIndex: lastIndex}, stored.Value)
+	return nil
 }
 
 // loadUnorderedMessages takes a chunk that an owner of an earlier release has stored while it had no standby.
@@ -101,6 +108,10 @@ func (l *Log) loadEntry(stored store.Entry) error {
 	if err = errors.Join(err, offsetErr); err != nil {
 		return err
 	}
+	if offset < l.loader.entryEndOffset {
+		// A report has left this entry from a history that the room has not continued.
+		return nil
+	}
 	var records []record
 	if decoded.Summary != nil {
 		records = append(records, newPlaceholder(decoded.Summary, decoded.Reference))
@@ -121,7 +132,13 @@ func (l *Log) loadEntry(stored store.Entry) error {
 		l.loadRecord(loaded)
 	}
 	l.retention.entries = append(l.retention.entries, storedEntry{offset, l.committedIndex})
+	l.storedIndex, l.loader.entryEndOffset = l.committedIndex, offset+uint64(len(stored.Value))
+	l.mirrorValue(wire.MessageKey{Offset: offset, LastIndex: records[len(records)-1].Data.Index}, stored.Value)
 	return nil
+}
+
+func (l *Log) mirrorValue(key wire.MessageKey, value []byte) {
+	l.cache.Mirror.addValue(l.creationTime, key, value)
 }
 
 // loadRecord skips a record that the summary covers. A summary can end within an entry.
@@ -137,16 +154,14 @@ func (l *Log) finishLoad(now eventloop.Time) {
 	l.setClock(now, l.loader.clock)
 	l.nextIndex = max(uint64(l.owner.Epoch)<<epochShift, l.committedIndex, l.position.LastIndex) + 1
 	if !l.position.IsTracked || l.committedIndex != l.position.LastIndex {
-		// The header is from a backup, a copy or an earlier release, so later messages may have existed too.
+		// The header is from a backup, an earlier release or a node that lacked the last entries, so later messages
+		// may have existed too.
 		loss := newLossRecord(l.nextIndex, l.loader.lastMemberID)
 		loss.commitTime = l.loader.clock
 		l.loadRecord(loss)
 		l.nextIndex++
-		l.retention.mustRewrite = true
+		l.MarkVerified()
 	}
-	l.loader, l.storedIndex = nil, l.committedIndex
+	l.loader = nil
 	l.expireBySize(now)
-	if l.retention.mustRewrite {
-		l.Rewrite()
-	}
 }

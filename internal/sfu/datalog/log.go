@@ -7,6 +7,8 @@
 // An entry contains its messages while the Budget allows. Otherwise every holder of the room first acknowledges
 // them into its PayloadCache, and the entry has a reference: those holders, and a summary of the messages.
 //
+// Every holder also keeps the committed keys in a Mirror, and writes them back in a Report if the store loses them.
+//
 // Nothing here does I/O or reads a clock.
 package datalog
 
@@ -73,8 +75,9 @@ func (r *record) isAwaited() bool { return r.summary != nil && r.reference != ni
 
 // Log is one owner's view of a room's messages.
 type Log struct {
-	room  string
-	owner roster.Grant
+	room         string
+	creationTime eventloop.WallTime
+	owner        roster.Grant
 	// position is the committed one.
 	position roster.MessagePosition
 	loader   *loader
@@ -83,7 +86,8 @@ type Log struct {
 
 	// records is in index order. Those after committedIndex are pending.
 	records []record
-	// storedIndex is below committedIndex only while records that the store has lost are written again.
+	// storedIndex is below committedIndex only until the records that the load has added are written: a loss, and the
+	// messages of an earlier release.
 	storedIndex, committedIndex, nextIndex uint64
 	// expired covers the messages before records, and committed all up to committedIndex.
 	expired, committed summary
@@ -95,6 +99,9 @@ type Log struct {
 	retention                                   retention
 	inFlight                                    *write
 	isDiscarded                                 bool
+	// isVerified means that the write that reaches verifiedIndex clears the position's UnverifiedVersion.
+	isVerified    bool
+	verifiedIndex uint64
 }
 
 // IsLoaded reports whether the log has every stored entry. Until then it accepts and returns no message.
@@ -146,6 +153,25 @@ func (l *Log) Append(message protocol.Data, lastMemberID protocol.MemberID) {
 	l.pendingBytes += GetSize(&message)
 }
 
+// AppendLoss accepts a gap for the members up to lastMemberID. It implies MarkVerified.
+func (l *Log) AppendLoss(lastMemberID protocol.MemberID) {
+	loss := newLossRecord(l.nextIndex, lastMemberID)
+	l.nextIndex++
+	l.records, l.pendingBytes = append(l.records, loss), l.pendingBytes+loss.byteCount
+	l.MarkVerified()
+}
+
+// GetUnverifiedVersion returns that of the room's roster.MessagePosition, or 0 after MarkVerified.
+func (l *Log) GetUnverifiedVersion() uint64 {
+	if l.isVerified {
+		return 0
+	}
+	return l.position.UnverifiedVersion
+}
+
+// MarkVerified records that the log has each message that a member has seen, or a gap for it.
+func (l *Log) MarkVerified() { l.isVerified, l.verifiedIndex = true, l.GetLastIndex() }
+
 // listAfter returns the records whose index exceeds index. The slice is valid until the log changes.
 func (l *Log) listAfter(index uint64) []record {
 	return l.records[sort.Search(len(l.records), func(position int) bool { return l.records[position].Data.Index > index }):]
@@ -176,7 +202,20 @@ func (l *Log) IsKnownIndex(index uint64) bool {
 		return true
 	}
 	next := l.listBetween(index-1, l.committedIndex)
-	return len(next) > 0 && (next[0].Data.Index == index || next[0].summary != nil)
+	switch {
+	case len(next) == 0:
+		return false
+	case next[0].isAwaited():
+		return next[0].reference.FirstIndex <= index
+	default:
+		return next[0].Data.Index == index || next[0].summary != nil
+	}
+}
+
+// IsLostIndex reports whether the committed record that follows index is a gap.
+func (l *Log) IsLostIndex(index uint64) bool {
+	next := l.listBetween(index, l.committedIndex)
+	return len(next) > 0 && next[0].summary != nil && !next[0].isAwaited()
 }
 
 // FindKnownIndex returns the highest index up to maxIndex that ends a record. It is at least 1.

@@ -103,6 +103,20 @@ func (f *fixture) flush(isByReference bool) {
 	}
 }
 
+// report writes the header, and the keys of mirror that the store lacks. It returns their number.
+func (f *fixture) report(mirror *Mirror) (putCount int) {
+	header := f.header
+	header.Encoded = "header"
+	f.read(store.Operation{Kind: store.Put, Key: schema.GetHeaderKey(room), Value: []byte(header.Encoded)})
+	for report := mirror.NewReport(header); !report.IsComplete(); {
+		write := report.TakeWrite(f.database.Apply(report.GetNextRead()))
+		if putCount += len(write.Then); len(write.Then) > store.MaxOperations || !f.database.Apply(write).HasSucceeded {
+			f.t.Fatalf("a report's write of %d operations has failed", len(write.Then))
+		}
+	}
+	return putCount
+}
+
 func (f *fixture) resolve(areHoldersRetired bool) AwaitedPayloads {
 	awaited, _ := f.log.ResolvePayloads(nil, func(roster.Grant) bool { return areHoldersRetired })
 	return awaited
@@ -286,8 +300,7 @@ func TestRandomHistoriesGiveAGapExactlyForMissedMessages(t *testing.T) {
 				f.resolve(random.IntN(2) == 0)
 			case 3:
 				f.database.Restore(memstore.New())
-				f.log.Rewrite()
-				f.flush(random.IntN(2) == 0)
+				f.report(&f.cache.Mirror)
 			case 4, 5:
 				member := pickMember()
 				indexes[member] = checkSteps(t, seed, member, indexes[member], f.readAll(member, indexes[member]), committed)

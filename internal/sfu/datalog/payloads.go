@@ -43,8 +43,10 @@ type payloadKey struct {
 	index uint64
 }
 
-// PayloadCache holds the messages of one room that entries may reference. The zero value is empty.
+// PayloadCache holds the messages of one room that entries may reference, and its committed keys.
+// The zero value is empty.
 type PayloadCache struct {
+	Mirror      Mirror
 	messages    map[payloadKey]roster.StoredMessage
 	prunedIndex uint64
 }
@@ -95,8 +97,8 @@ func (l *Log) ListCopies(holder roster.Grant, index uint64, maxBytes int) (paylo
 			return payloads, records[position-1].Data.Index
 		}
 		record := &records[position]
-		isRetained := record.summary == nil && record.reference != nil && !record.reference.namesProcess(holder)
-		if isRetained || record.Data.Index > l.committedIndex {
+		isRetained := record.reference != nil && !record.reference.namesProcess(holder)
+		if record.summary == nil && (isRetained || record.Data.Index > l.committedIndex) {
 			payloads, maxBytes = append(payloads, record.getPayload(l.owner)), maxBytes-record.byteCount
 		}
 	}

@@ -37,10 +37,6 @@ type retention struct {
 	// unprunedBytes have expired since pruneStartTime, and are still stored.
 	unprunedBytes  int
 	pruneStartTime time.Duration
-	// isPruneUrgent asks for a write of the summary at once.
-	isPruneUrgent bool
-	// mustRewrite defers a Rewrite to the end of the load or of the write in flight.
-	mustRewrite bool
 }
 
 type storedEntry struct{ offset, lastIndex uint64 }
@@ -114,6 +110,5 @@ func (l *Log) expireWhile(now eventloop.Time, isExpired func(oldest *record) boo
 // isPruneDue reports whether the expired entries have waited for their deletion for delay.
 func (l *Log) isPruneDue(now eventloop.Time, delay time.Duration) bool {
 	r := &l.retention
-	return r.isPruneUrgent || r.unprunedBytes >= maxUnprunedBytes ||
-		r.unprunedBytes > 0 && l.getClock(now)-r.pruneStartTime >= delay
+	return r.unprunedBytes >= maxUnprunedBytes || r.unprunedBytes > 0 && l.getClock(now)-r.pruneStartTime >= delay
 }

@@ -34,6 +34,8 @@ type write struct {
 	lastIndex   uint64
 	reference   *reference
 	prunedIndex uint64
+	// entryValue and summaryValue are nil unless the write has them.
+	entryValue, summaryValue []byte
 }
 
 // Limits says what one write may contain.
@@ -47,36 +49,38 @@ type Limits struct {
 
 // NeedsWrite reports whether the log has work for a transaction of its own.
 func (l *Log) NeedsWrite(now eventloop.Time) bool {
-	return l.IsLoaded() && l.inFlight == nil && (l.storedIndex < l.GetLastIndex() || l.isPruneDue(now, maxPruneDelay))
+	return l.IsLoaded() && l.inFlight == nil && (l.storedIndex < l.GetLastIndex() || l.hasDueMaintenance(now))
+}
+
+// hasDueMaintenance reports whether a write without an entry is due.
+func (l *Log) hasDueMaintenance(now eventloop.Time) bool {
+	return l.isPruneDue(now, maxPruneDelay) || l.position.UnverifiedVersion != 0 && l.isVerifiedAt(l.storedIndex)
+}
+
+func (l *Log) isVerifiedAt(storedIndex uint64) bool {
+	return l.isVerified && storedIndex >= l.verifiedIndex
 }
 
 // CanWrite reports whether BuildWrite would make progress within limits.
 func (l *Log) CanWrite(now eventloop.Time, limits Limits) bool {
-	return l.NeedsWrite(now) && (limits.InlineBytes > 0 || len(l.listReferable(limits)) > 0 || l.isPruneDue(now, maxPruneDelay))
+	return l.NeedsWrite(now) && (limits.InlineBytes > 0 || len(l.listReferable(limits)) > 0 || l.hasDueMaintenance(now))
 }
 
 // GetUnstoredBytes returns the size of the messages that wait for a write.
 func (l *Log) GetUnstoredBytes() int {
-	if l.isRewriting() {
-		return l.pendingBytes + l.retainedBytes
+	byteCount := l.pendingBytes
+	for _, unstored := range l.listBetween(l.storedIndex, l.committedIndex) {
+		byteCount += unstored.byteCount
 	}
-	return l.pendingBytes
+	return byteCount
 }
 
-// isRewriting reports whether the next entry has committed messages that the store has lost.
-func (l *Log) isRewriting() bool { return l.storedIndex < l.committedIndex }
-
-// listReferable returns the records that the next entry may have by reference. Pending ones need a standby. Committed
-// ones do not wait for it, or the pending ones would wait behind the whole log.
+// listReferable returns the records that the next entry may have by reference, which needs a standby.
 func (l *Log) listReferable(limits Limits) []record {
-	switch {
-	case l.isRewriting():
-		return l.listBetween(l.storedIndex, l.committedIndex)
-	case len(limits.Holders) > 1:
-		return l.listBetween(l.storedIndex, min(limits.CopiedIndex, l.copyIndex))
-	default:
+	if len(limits.Holders) < 2 || l.storedIndex < l.committedIndex {
 		return nil
 	}
+	return l.listBetween(l.storedIndex, min(limits.CopiedIndex, l.copyIndex))
 }
 
 // countReferable returns how many of records fit one reference.
@@ -115,9 +119,12 @@ func (l *Log) BuildWrite(now eventloop.Time, limits Limits, isMember func(protoc
 	if built := l.buildEntry(next, limits, isMember); built != nil {
 		put := schema.NewPut(roster.GetMessageEntryKey(l.room, next.position.EndOffset), built)
 		next.position.EndOffset += uint64(len(put.Value))
-		operations = append(operations, put)
+		operations, next.entryValue = append(operations, put), put.Value
 	}
-	if len(operations) == 0 {
+	if l.isVerifiedAt(next.lastIndex) {
+		next.position.UnverifiedVersion = 0
+	}
+	if len(operations) == 0 && next.position == l.position {
 		return nil
 	}
 	next.position.IsTracked, next.position.LastIndex = true, max(l.committedIndex, next.lastIndex)
@@ -134,17 +141,17 @@ func (l *Log) addPrune(next *write, isMember func(protocol.MemberID) bool) []sto
 	if next.position.StartOffset = next.position.EndOffset; len(r.entries) > 0 {
 		next.position.StartOffset = r.entries[0].offset
 	}
-	r.unprunedBytes, r.isPruneUrgent, next.prunedIndex = 0, false, l.expired.LastIndex
+	r.unprunedBytes, next.prunedIndex = 0, l.expired.LastIndex
 	l.expired.removeFormerMembers(isMember)
 	l.committed.removeFormerMembers(isMember)
-	return l.newPruneOperations(next.position.StartOffset, l.expired)
+	return l.addPruneOperations(next, l.expired)
 }
 
-func (l *Log) newPruneOperations(startOffset uint64, expired summary) []store.Operation {
-	return []store.Operation{
-		{Kind: store.Delete, Key: roster.GetMessagePrefix(l.room), End: roster.GetMessageEntryKey(l.room, startOffset)},
-		schema.NewPut(roster.GetMessageSummaryKey(l.room), expired),
-	}
+func (l *Log) addPruneOperations(next *write, expired summary) []store.Operation {
+	put := schema.NewPut(roster.GetMessageSummaryKey(l.room), expired)
+	next.summaryValue = put.Value
+	endKey := roster.GetMessageEntryKey(l.room, next.position.StartOffset)
+	return []store.Operation{{Kind: store.Delete, Key: roster.GetMessagePrefix(l.room), End: endKey}, put}
 }
 
 // Discard makes the next write delete every message, and drops the pending ones. It is for a room without members,
@@ -158,7 +165,7 @@ func (l *Log) buildDeletion() *roster.MessageWrite {
 	}
 	position.IsTracked, position.StartOffset = true, position.EndOffset
 	l.inFlight = &write{position: position, lastIndex: l.storedIndex, prunedIndex: position.LastIndex}
-	operations := l.newPruneOperations(position.StartOffset, summary{LastIndex: position.LastIndex})
+	operations := l.addPruneOperations(l.inFlight, summary{LastIndex: position.LastIndex})
 	return &roster.MessageWrite{Position: position, Operations: operations}
 }
 
@@ -179,9 +186,6 @@ func (l *Log) buildEntry(next *write, limits Limits, isMember func(protocol.Memb
 		return built
 	}
 	next.reference = &reference{Holders: limits.Holders, FirstIndex: records[0].Data.Index}
-	if l.isRewriting() {
-		next.reference.Holders = []roster.Grant{l.owner}
-	}
 	built.Messages, built.Summary, built.Reference = nil, &summary{}, next.reference
 	for position := range count {
 		l.cache.AddPayload(wire.Payload{Epoch: l.owner.Epoch, Message: records[position].StoredMessage})
@@ -204,13 +208,17 @@ func encodeMessages(records []record, maxBytes int) (messages []json.RawMessage)
 	return messages
 }
 
-// HandleCommit takes the commit of the latest BuildWrite. It reports whether ListCopies has earlier payloads now.
-func (l *Log) HandleCommit(now eventloop.Time) (hasEarlierCopies bool) {
+// HandleCommit takes the commit of the latest BuildWrite.
+func (l *Log) HandleCommit(now eventloop.Time) {
 	committed := l.inFlight
-	hasEarlierCopies = l.isRewriting() && committed.reference != nil
 	l.setClock(now, l.getClock(now))
-	if committed.position.EndOffset > l.position.EndOffset {
+	if committed.summaryValue != nil {
+		key := wire.MessageKey{Offset: committed.position.StartOffset, IsSummary: true, LastIndex: committed.prunedIndex}
+		l.mirrorValue(key, committed.summaryValue)
+	}
+	if committed.entryValue != nil {
 		l.retention.entries = append(l.retention.entries, storedEntry{l.position.EndOffset, committed.lastIndex})
+		l.mirrorValue(wire.MessageKey{Offset: l.position.EndOffset, LastIndex: committed.lastIndex}, committed.entryValue)
 	}
 	records := l.listBetween(l.storedIndex, committed.lastIndex)
 	for position := range records {
@@ -223,16 +231,4 @@ func (l *Log) HandleCommit(now eventloop.Time) (hasEarlierCopies bool) {
 	l.cache.RemoveThrough(committed.prunedIndex)
 	l.commitRecords(now, committed.lastIndex)
 	l.expireBySize(now)
-	if l.retention.mustRewrite {
-		l.Rewrite()
-	}
-	return hasEarlierCopies
-}
-
-// Rewrite makes the next writes store the whole log again, after the store has lost it.
-func (l *Log) Rewrite() {
-	r := &l.retention
-	if r.mustRewrite = l.inFlight != nil || !l.IsLoaded(); !r.mustRewrite && l.committedIndex != 0 {
-		r.entries, r.isPruneUrgent, l.storedIndex = nil, true, l.expired.LastIndex
-	}
 }

@@ -196,5 +196,6 @@ func (g *Group) sendCopiesToAppointed() {
 		if !slices.Contains(g.standbys, link) && writer.HasUnsentChanges(link.rosterCursor) {
 			link.sendMessage(&wire.Replication{Room: g.room, Roster: writer.TakeDelta(&link.rosterCursor), IsReleased: true})
 		}
+		link.scheduleCopy()
 	}
 }

@@ -84,6 +84,7 @@ func newOwner(t *testing.T, zones ...string) *testOwner {
 	loop.RunFor(time.Second)
 	o.group = replication.NewGroup(replication.GroupConfig{
 		Room: "room", Logger: slog.New(slog.DiscardHandler), Peers: peers, Source: o, Observer: o,
+		Payloads: replication.NewPayloads(peers, nil, func(string) bool { return true }),
 	})
 	o.group.CheckStandbys()
 	loop.RunFor(time.Second)

@@ -15,7 +15,8 @@ const (
 	// copyWindowBytes bounds the unacknowledged payloads to one peer, over all rooms. A larger window copies faster
 	// over a long round trip, and delays the heartbeats behind it.
 	copyWindowBytes = 512 << 10
-	// cacheLifetime is how long a node keeps the payloads of a room that it no longer holds.
+	// cacheLifetime is how long a node keeps the payloads of a room that it no longer holds. Like the retention,
+	// it stops while the store is down.
 	cacheLifetime = 2 * datalog.Retention
 )
 
@@ -25,7 +26,8 @@ type Retirements interface {
 	IsRetired(process registry.Process) bool
 }
 
-// Payloads holds the texts of the data messages that are stored by reference, and exchanges them with other holders.
+// Payloads holds the committed keys of data messages, and the texts that are stored by reference. It exchanges both
+// with other holders.
 type Payloads struct {
 	peers       *Peers
 	config      *Config
@@ -35,6 +37,8 @@ type Payloads struct {
 	windows map[string]*copyWindow
 	// lastMessageID is that of the latest wire.PayloadMessage.
 	lastMessageID uint64
+	// report is nil unless a generation waits.
+	report *messageReport
 }
 
 // NewPayloads returns empty Payloads. isHeld reports whether the node owns a room or stands by for it.
@@ -46,6 +50,9 @@ func NewPayloads(peers *Peers, retirements Retirements, isHeld func(room string)
 	p.config.Loop.RunEvery(datalog.Retention/4, func() { p.removeUnusedCaches(isHeld) })
 	return p
 }
+
+// Clear discards the data messages of every room.
+func (p *Payloads) Clear() { clear(p.caches) }
 
 // RemoveThrough discards the payloads of room up to index.
 func (p *Payloads) RemoveThrough(room string, index uint64) {
@@ -74,7 +81,7 @@ func (p *Payloads) GetCache(room string) *datalog.PayloadCache {
 func (p *Payloads) removeUnusedCaches(isHeld func(room string) bool) {
 	now := p.config.Monitor.GetRunningTime()
 	maps.DeleteFunc(p.caches, func(room string, cache *payloadCache) bool {
-		if isHeld(room) {
+		if isHeld(room) || p.config.HasStoreFailed() {
 			cache.useTime = now
 		}
 		return now.Sub(cache.useTime) > cacheLifetime
@@ -90,10 +97,17 @@ func (p *Payloads) sendMessage(address string, message wire.PayloadMessage) {
 func (p *Payloads) HandleMessage(address string, message *wire.PayloadMessage) {
 	answer := wire.PayloadMessage{Room: message.Room, ID: message.ID}
 	switch {
-	case len(message.Copy) > 0:
+	case len(message.Copy) > 0 || len(message.Fragments) > 0:
 		cache := p.GetCache(message.Room)
 		for _, payload := range message.Copy {
 			cache.AddPayload(payload)
+		}
+		hasNewKey := false
+		for _, fragment := range message.Fragments {
+			hasNewKey = cache.Mirror.AddFragment(fragment) || hasNewKey
+		}
+		if hasNewKey && p.report != nil {
+			p.report.addRoom(message.Room)
 		}
 		answer.IsAck = true
 		p.sendMessage(address, answer)
@@ -130,13 +144,16 @@ type copyWindow struct {
 type copyChunk struct {
 	id        uint64
 	link      *Link
-	lastIndex uint64
+	end       copyCursor
 	byteCount int
 }
 
-// copyProgress is the owner's progress in copying payloads to one standby.
+// copyCursor has the index of a payload in the log, and a position in the room's Mirror.
+type copyCursor struct{ index, position uint64 }
+
+// copyProgress is the owner's progress in copying to one standby.
 type copyProgress struct {
-	sentIndex, ackedIndex uint64
+	sent, acked copyCursor
 	// restartID is that of the last chunk before the copy started again.
 	restartID            uint64
 	isWaiting, isStopped bool
@@ -159,26 +176,51 @@ func (g *Group) ScheduleCopies() {
 	}
 }
 
-// RestartCopies follows the arrival of payloads before the standbys' positions.
-func (g *Group) RestartCopies() {
+// ReplicateMessageCommit sends the standbys the header and the keys of a commit. The echo does not wait for them.
+func (g *Group) ReplicateMessageCommit() {
 	for _, link := range g.standbys {
-		link.data.sentIndex, link.data.ackedIndex, link.data.restartID = 0, 0, g.payloads.lastMessageID
+		link.scheduleMessage()
+		link.scheduleCopy()
+	}
+}
+
+// restartCopies follows the arrival of payloads before the standbys' positions.
+func (g *Group) restartCopies() {
+	for _, link := range g.standbys {
+		link.data.sent.index, link.data.acked.index, link.data.restartID = 0, 0, g.payloads.lastMessageID
 	}
 	g.ScheduleCopies()
 }
 
-func (l *Link) hasUnsentPayloads() bool {
-	log := l.group.source.GetDataLog()
-	return log != nil && log.IsLoaded() && !l.data.isStopped && !l.HasFailed() && l.data.sentIndex < log.GetCopyEndIndex()
+// getLoadedLog returns nil until the owner has claimed the room and loaded its log.
+func (g *Group) getLoadedLog() *datalog.Log {
+	if log := g.source.GetDataLog(); log != nil && log.IsLoaded() {
+		return log
+	}
+	return nil
 }
 
-// HasHistory reports whether the standby has the payloads of the committed messages.
-func (l *Link) HasHistory() bool {
-	log := l.group.source.GetDataLog()
-	if log == nil || !log.IsLoaded() {
-		return true
+func (l *Link) hasUnsentKeys() bool {
+	cache := l.group.payloads.caches[l.group.room]
+	return cache != nil && l.data.sent.position < cache.Mirror.GetEndPosition()
+}
+
+// hasUnsentPayloads includes the keys. It also applies to a node whose grant waits for the store.
+func (l *Link) hasUnsentPayloads() bool {
+	if l.data.isStopped || l.Peer != nil && l.HasFailed() {
+		return false
 	}
-	payloads, _ := log.ListCopies(l.Grant, l.data.ackedIndex, 1)
+	log := l.group.getLoadedLog()
+	return l.hasUnsentKeys() || log != nil && l.data.sent.index < log.GetCopyEndIndex()
+}
+
+// HasHistory reports whether the standby has the payloads of the committed messages, and has been sent their keys.
+func (l *Link) HasHistory() bool {
+	log := l.group.getLoadedLog()
+	if hasUnsentKeys := l.hasUnsentKeys(); hasUnsentKeys || log == nil {
+		return !hasUnsentKeys
+	}
+	payloads, _ := log.ListCopies(l.Grant, l.data.acked.index, 1)
 	return len(payloads) == 0 || payloads[0].Message.Data.Index > log.GetCommittedIndex()
 }
 
@@ -207,19 +249,31 @@ func (w *copyWindow) sendChunks() {
 }
 
 func (w *copyWindow) sendChunk(link *Link) {
-	log := link.group.source.GetDataLog()
-	payloads, lastIndex := log.ListCopies(link.Grant, link.data.sentIndex, w.ramp.LimitChunk(datalog.ChunkBytes))
-	if link.data.sentIndex = lastIndex; len(payloads) == 0 {
+	if link.timer.IsSet() {
+		// A report of keys without their header would be ignored.
+		link.SendChanges()
+	}
+	message, sent := wire.PayloadMessage{Room: link.group.room}, &link.data.sent
+	maxBytes, byteCount := w.ramp.LimitChunk(datalog.ChunkBytes), 0
+	message.Fragments, sent.position = w.data.GetCache(message.Room).Mirror.ListFragments(sent.position, maxBytes)
+	for _, fragment := range message.Fragments {
+		byteCount += len(fragment.Bytes)
+	}
+	if log := link.group.getLoadedLog(); log != nil && byteCount < maxBytes {
+		message.Copy, sent.index = log.ListCopies(link.Grant, sent.index, maxBytes-byteCount)
+	}
+	for index := range message.Copy {
+		byteCount += datalog.GetSize(&message.Copy[index].Message.Data)
+	}
+	if byteCount == 0 {
 		return
 	}
 	w.data.lastMessageID++
-	chunk := copyChunk{id: w.data.lastMessageID, link: link, lastIndex: lastIndex}
-	for index := range payloads {
-		chunk.byteCount += datalog.GetSize(&payloads[index].Message.Data)
-	}
-	w.unacked, w.unackedBytes = append(w.unacked, chunk), w.unackedBytes+chunk.byteCount
-	w.ramp.CountBytes(chunk.byteCount)
-	w.data.sendMessage(w.address, wire.PayloadMessage{Room: link.group.room, ID: chunk.id, Copy: payloads})
+	message.ID = w.data.lastMessageID
+	w.unacked = append(w.unacked, copyChunk{id: message.ID, link: link, end: *sent, byteCount: byteCount})
+	w.unackedBytes += byteCount
+	w.ramp.CountBytes(byteCount)
+	w.data.sendMessage(w.address, message)
 }
 
 func (w *copyWindow) handleAck(ack *wire.PayloadMessage) {
@@ -234,7 +288,7 @@ func (w *copyWindow) handleAck(ack *wire.PayloadMessage) {
 	w.unacked, w.unackedBytes = w.unacked[1:], w.unackedBytes-chunk.byteCount
 	w.timer.SetNoLaterThan(w.data.config.Loop.Now())
 	if link := chunk.link; ack.Incarnation == link.Incarnation && chunk.id > link.data.restartID {
-		link.data.ackedIndex = chunk.lastIndex
+		link.data.acked = chunk.end
 		link.group.observer.HandlePayloadAck()
 	}
 }
@@ -242,7 +296,7 @@ func (w *copyWindow) handleAck(ack *wire.PayloadMessage) {
 // repeatUnacked rewinds the links. The room's next tick or message continues them.
 func (w *copyWindow) repeatUnacked() {
 	for _, chunk := range w.unacked {
-		chunk.link.data.sentIndex = chunk.link.data.ackedIndex
+		chunk.link.data.sent = chunk.link.data.acked
 	}
 	w.unacked, w.unackedBytes = nil, 0
 	w.timer.SetNoLaterThan(w.data.config.Loop.Now())
@@ -266,7 +320,7 @@ func (g *Group) SetEarlierHolders(holders []roster.Grant) { g.fetch.earlierHolde
 func (g *Group) GetHolders() (holders []roster.Grant, copiedIndex uint64) {
 	copiedIndex = g.source.GetDataLog().GetLastIndex()
 	for _, link := range g.listStagedLinks() {
-		holders, copiedIndex = append(holders, link.Grant), min(copiedIndex, link.data.ackedIndex)
+		holders, copiedIndex = append(holders, link.Grant), min(copiedIndex, link.data.acked.index)
 	}
 	return holders, copiedIndex
 }
@@ -280,7 +334,7 @@ func (g *Group) resolvePayloads() datalog.AwaitedPayloads {
 			g.payloads.retirements.IsRetired(process)
 	})
 	if fetch.isComplete = len(awaited.Ranges) == 0; hasChanged {
-		g.RestartCopies()
+		g.restartCopies()
 		g.observer.HandleFetchedPayloads()
 	}
 	return awaited

@@ -36,6 +36,7 @@ type roomData struct {
 	waiters    []commitWaiter
 	write      dataWrite
 	unreliable unreliableData
+	loss       lossEvidence
 }
 
 type commitWaiter struct {

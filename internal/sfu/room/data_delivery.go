@@ -22,22 +22,35 @@ func (m *Member) startData() {
 // startReading needs a loaded log.
 func (a *attachment) startReading() {
 	r, log, index := a.room, a.room.data.log, a.Request.Cursor.DataIndex
+	id := a.member.state.Record.ID
 	if !a.member.state.Record.Rights.HasAny() {
 		return
 	}
 	if log.IsKnownIndex(index) {
-		a.StartReading(log, log.GetStartIndex(a.member.state.Record.ID, index))
+		r.handleKnownPosition(id)
+		a.StartReading(log, log.GetStartIndex(id, index))
 		return
 	}
 	// The index may be from a later owner, unless this write succeeds.
 	a.dataStartIndex = log.FindKnownIndex(index)
+	a.member.handleUnknownPosition()
 	r.writer.StageHeader()
 	r.writer.RunAfterCommit(func() {
-		if !a.IsClosed() {
-			r.logger.Info("a client has a data index that the room lacks", "member", a.member.state.Record.ID, "index", index)
-			a.StartReadingAfterGap(log, a.dataStartIndex)
-			gatewaylink.SendCommittedData(a.Connection)
+		if r.isClosed {
+			return
 		}
+		// A generation may have opened meanwhile.
+		a.member.handleUnknownPosition()
+		if a.IsClosed() {
+			return
+		}
+		r.logger.Info("a client has a data index that the room lacks", "member", id, "index", index)
+		if log.IsLostIndex(index) {
+			a.StartReading(log, index)
+		} else {
+			a.StartReadingAfterGap(log, a.dataStartIndex)
+		}
+		gatewaylink.SendCommittedData(a.Connection)
 	})
 }
 

@@ -56,6 +56,7 @@ func (r *Room) openDataLog(previous roster.Header) {
 	r.data.log = datalog.Open(r.writer.GetHeader(), r.data.inheritedStatus, r.service.config.GetPayloadCache(r.name))
 	r.holders.SetEarlierHolders(previous.ListHolders())
 	r.writer.Messages = r
+	r.loadUnverifiedSenders()
 	page := r.writer.FirstMessagePage
 	r.writer.FirstMessagePage = nil
 	r.handleDataPage(page)
@@ -78,6 +79,7 @@ func (r *Room) handleDataPage(page []store.Entry) {
 		return
 	}
 	r.holders.RequestPayloads()
+	r.checkUnverifiedSenders()
 	for _, m := range r.members.ListValues() {
 		if m.attachment != nil {
 			m.attachment.startReading()
@@ -106,14 +108,6 @@ func (r *Room) readDataPage() {
 			r.handleDataPage(page)
 		}
 	})
-}
-
-// RewriteDataLog stores the room's messages again, after a loss of the store.
-func (r *Room) RewriteDataLog() {
-	if r.data.log != nil {
-		r.data.log.Rewrite()
-		r.requestDataWrite()
-	}
 }
 
 // HandlePayloadAck takes the news that a holder has acknowledged more payloads.
@@ -179,6 +173,7 @@ func (r *Room) TakeMessageWrite() *roster.MessageWrite {
 	budget.TakeBytes(-write.reservedBytes)
 	maxBytes := datalog.MaxEntryBytes
 	if hasChanges {
+		r.checkUnverifiedSenders()
 		budget.CountRosterWrite()
 		maxBytes = datalog.MaxSharedEntryBytes
 	}
@@ -199,18 +194,12 @@ func (r *Room) TakeMessageWrite() *roster.MessageWrite {
 
 // HandleMessageCommit implements roster.MessageSource.
 func (r *Room) HandleMessageCommit() {
-	data, isFirst := &r.data, r.data.log.GetCommittedIndex() == 0
-	hasEarlierCopies := data.log.HandleCommit(r.loop.Now())
+	data := &r.data
+	data.log.HandleCommit(r.loop.Now())
 	if r.isClosed {
 		return
 	}
-	if hasEarlierCopies {
-		r.holders.RestartCopies()
-	}
-	if isFirst {
-		// A copy of the header that shows no message would hide their loss with the store.
-		r.loop.RunAfter(0, r.holders.SendChanges)
-	}
+	r.holders.ReplicateMessageCommit()
 	r.sendCommittedData()
 	count := 0
 	for ; count < len(data.waiters) && data.waiters[count].index <= data.log.GetCommittedIndex(); count++ {

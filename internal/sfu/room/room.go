@@ -59,12 +59,12 @@ type Holders interface {
 	PayloadHolders
 }
 
-// PayloadHolders keep the data messages that are stored by reference.
+// PayloadHolders keep copies of the data messages.
 type PayloadHolders interface {
 	GetHolders() (holders []roster.Grant, copiedIndex uint64)
 	SetEarlierHolders(holders []roster.Grant)
 	ScheduleCopies()
-	RestartCopies()
+	ReplicateMessageCommit()
 	RequestPayloads()
 }
 

@@ -49,7 +49,7 @@ func (absentHolders) RequestVersionAcks(uint64)            {}
 func (absentHolders) GetHolders() ([]roster.Grant, uint64) { return nil, 0 }
 func (absentHolders) SetEarlierHolders([]roster.Grant)     {}
 func (absentHolders) ScheduleCopies()                      {}
-func (absentHolders) RestartCopies()                       {}
+func (absentHolders) ReplicateMessageCommit()              {}
 func (absentHolders) RequestPayloads()                     {}
 
 // testOwner is the Host and the Network of one Room with one gateway.

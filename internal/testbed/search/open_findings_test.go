@@ -19,7 +19,6 @@ func TestOpenFindingsKeepTheFailoverDeadline(t *testing.T) {
 
 // The search allows a gap after any loss of the store, and a repetition after a gap. Here a node still has the log.
 func TestOpenFindingsRepeatNoMessage(t *testing.T) {
-	expectedfailure.Mark(t, "A takeover during a loss of the store drops the previous owner's data log.")
 	loaded, err := scenario.Load("testdata/open-data/message-repeats-after-rollback-and-takeover.yaml")
 	if err != nil {
 		t.Fatal(err)
