@@ -99,6 +99,8 @@ type Sender struct {
 type Evidence struct {
 	// Term is the period in which the room's workers ran and received packets.
 	Term Term
+	// SectionTimes holds, for each other section with senders, until when no media of it has been missed.
+	SectionTimes []eventloop.Time
 	// DeliveryTerm is the period in which the node's network has worked.
 	DeliveryTerm Term
 	// RejoinTime is when the client last rejoined. It then knew of every earlier failure.
@@ -162,6 +164,9 @@ func (w *Watermarks) Raise(evidence *Evidence, proof *Proof) Term {
 			// The remaining sources replace the roster's proof, so that a further failure costs a further rejoin.
 			rosterTime = min(rosterTime, ownership.End)
 		}
+	}
+	for _, provenTime := range evidence.SectionTimes {
+		term = term.Intersect(waiveIfRejoined(Term{End: provenTime}))
 	}
 	delivery := waiveIfRejoined(evidence.DeliveryTerm)
 	term = term.Intersect(delivery)

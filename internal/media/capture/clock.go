@@ -10,6 +10,8 @@ import (
 const (
 	// minClockStep is the least disagreement of a sender's two clocks that counts as a step of its wall clock.
 	minClockStep = 100 * time.Millisecond
+	// A rise of the offset by over maxOffsetRise means that the sender's clock was set.
+	maxOffsetRise = 5 * time.Second
 	// After maxUnwrapGap without a timestamp, the next is unwrapped by the elapsed time. Video timestamps become ambiguous after 6.6 h.
 	maxUnwrapGap = time.Hour
 )
@@ -26,10 +28,9 @@ type SenderClock struct {
 
 // HandleReport keeps the offset of the fastest report. It creeps upwards, by
 // more than clocks drift, and restarts if the sender's clock is set.
-// HandleReport takes a sender report that was sent no later than sendTime.
 func (c *SenderClock) HandleReport(sendTime, senderTime eventloop.Time) {
 	offset := sendTime.Sub(senderTime)
-	if !c.IsOffset || offset-c.Offset > 5*time.Second {
+	if !c.IsOffset || offset-c.Offset > maxOffsetRise {
 		c.Offset, c.IsOffset = offset, true
 	}
 	c.Offset = min(offset, c.Offset+200*time.Microsecond)

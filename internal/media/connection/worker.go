@@ -27,7 +27,9 @@ type Worker struct {
 	Loop *eventloop.Loop
 	// InputTime is that of the latest packet from any client.
 	InputTime eventloop.Time
-	Counters  *Counters
+	// RelayInputTime is that of the latest packet that another node has relayed.
+	RelayInputTime eventloop.Time
+	Counters       *Counters
 	// ReceiverLimit is each receiver's fair share of the egress limit.
 	ReceiverLimit bwe.Bitrate
 	// HasSpareEgress permits padding.
@@ -46,4 +48,6 @@ type Worker struct {
 
 // HasNoInput reports whether the worker receives nothing. What video it still has is stale, and would delay the
 // clients' watchdogs.
-func (w *Worker) HasNoInput(now eventloop.Time) bool { return now.Sub(w.InputTime) > InputTimeout }
+func (w *Worker) HasNoInput(now eventloop.Time) bool {
+	return now.Sub(max(w.InputTime, w.RelayInputTime)) > InputTimeout
+}

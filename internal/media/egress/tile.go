@@ -193,6 +193,9 @@ func (t *tile) setTarget(now eventloop.Time, target allocator.Target, canBridge 
 // canReplayChain reports whether the cached chain can start the tile promptly, and without a rewind.
 // A stalled tile of an idle screen is exempt, since only the chain leads to the present picture.
 func (t *tile) canReplayChain(now eventloop.Time) bool {
+	if t.track.HasOldChain && t.hasInheritedPicture && t.paused == "" {
+		return false
+	}
 	if t.isMerged(now) {
 		return t.canCarryChain(now) && t.canReplayMergedChain(now)
 	}

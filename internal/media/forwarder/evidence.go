@@ -8,6 +8,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/media/beacon"
 	"github.com/curvato/steadycall/internal/media/connection"
+	"github.com/curvato/steadycall/internal/media/relay"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -21,15 +22,6 @@ const (
 	speechHoldTime = 100 * time.Millisecond
 )
 
-// memberInput says until when a member has been heard.
-type memberInput struct {
-	memberID protocol.MemberID
-	// time is the capture time of audio that was sent with the member's latest packet, or 0.
-	time eventloop.Time
-	// wasSpeaking means that the member was speaking then. Speech that has ended with a worker's input is no silence.
-	wasSpeaking bool
-}
-
 // roomEvidence collects what a Room's beacons have in common.
 type roomEvidence struct {
 	room  *Room
@@ -38,7 +30,7 @@ type roomEvidence struct {
 	runningTerm, inputTerm beacon.Term
 	// partitionTerms and remoteInputs come from the reports of the room's other partitions.
 	partitionTerms map[int]beacon.Term
-	remoteInputs   map[protocol.MemberID]memberInput
+	remoteInputs   map[protocol.MemberID]relay.MemberInput
 
 	// The other fields are a cache, as of updateTime.
 	updateTime eventloop.Time
@@ -47,6 +39,8 @@ type roomEvidence struct {
 	silences, excusedSilences oldestSilences
 	// microphonesTime and rosterTime are those of beacon.Evidence.
 	microphonesTime, rosterTime eventloop.Time
+	// isSpeaking means that some member of this section speaks.
+	isSpeaking bool
 }
 
 // SetProof takes the control loop's latest proof. Without one that rises, the clients of a silent room rejoin.
@@ -60,7 +54,7 @@ func (e *roomEvidence) getSender(memberID protocol.MemberID) beacon.Sender {
 	if index, isFound := slices.BinarySearchFunc(e.proof.Senders, memberID, compareID); isFound {
 		return e.proof.Senders[index]
 	}
-	return beacon.Sender{}
+	return e.room.sections.videoSenders[memberID]
 }
 
 func (e *roomEvidence) isPublished(track protocol.Track) bool {
@@ -71,22 +65,25 @@ func (e *roomEvidence) isPublished(track protocol.Track) bool {
 	return publishing.Camera
 }
 
-// getInput also covers the members of other partitions.
-func (e *roomEvidence) getInput(memberID protocol.MemberID) memberInput {
+// getInput also covers the members of other partitions, and the relayed ones of other sections.
+func (e *roomEvidence) getInput(memberID protocol.MemberID) relay.MemberInput {
 	p := e.room.participantsByMember[memberID]
+	if m := e.room.partitions.mirrorsByMember[memberID]; p == nil && m != nil && m.partitionIndex == bridgeIndex {
+		return relay.MemberInput{MemberID: memberID, Time: m.GetInputTime()}
+	}
 	if p == nil {
 		return e.remoteInputs[memberID]
 	}
 	state, source := p.getClient(), &p.uplink.Microphone
-	input := memberInput{memberID: memberID, wasSpeaking: state.ArrivalTime.Sub(source.SpeechTime) < speechHoldTime}
+	input := relay.MemberInput{MemberID: memberID, WasSpeaking: state.ArrivalTime.Sub(source.SpeechTime) < speechHoldTime}
 	if state.ArrivalTime.Sub(state.FirstArrivalTime) >= minInputPeriod {
-		input.time = state.ArrivalTime.Add(-source.GetPresentDelay())
+		input.Time = state.ArrivalTime.Add(-source.GetPresentDelay())
 	}
 	return input
 }
 
 // listInputs returns this partition's report to the others.
-func (e *roomEvidence) listInputs() (inputs []memberInput) {
+func (e *roomEvidence) listInputs() (inputs []relay.MemberInput) {
 	for _, sender := range e.proof.Senders {
 		if e.room.participantsByMember[sender.MemberID] != nil {
 			inputs = append(inputs, e.getInput(sender.MemberID))
@@ -100,9 +97,9 @@ func (e *roomEvidence) listInputs() (inputs []memberInput) {
 	return inputs
 }
 
-func (e *roomEvidence) handlePartitionReport(partitionIndex int, inputs []memberInput) {
+func (e *roomEvidence) handlePartitionReport(partitionIndex int, inputs []relay.MemberInput) {
 	if e.partitionTerms == nil {
-		e.partitionTerms, e.remoteInputs = map[int]beacon.Term{}, map[protocol.MemberID]memberInput{}
+		e.partitionTerms, e.remoteInputs = map[int]beacon.Term{}, map[protocol.MemberID]relay.MemberInput{}
 	}
 	now, term := e.room.engine.worker.Loop.Now(), e.partitionTerms[partitionIndex]
 	// The opening of a partition is no failure.
@@ -110,8 +107,8 @@ func (e *roomEvidence) handlePartitionReport(partitionIndex int, inputs []member
 	term.Extend(now, connection.StallThreshold)
 	e.partitionTerms[partitionIndex] = term
 	for _, input := range inputs {
-		if input.time >= e.remoteInputs[input.memberID].time {
-			e.remoteInputs[input.memberID] = input
+		if input.Time >= e.remoteInputs[input.MemberID].Time {
+			e.remoteInputs[input.MemberID] = input
 		}
 	}
 }
@@ -129,51 +126,53 @@ func (e *roomEvidence) refreshCache(now eventloop.Time) {
 		e.term = e.term.Intersect(term)
 	}
 	// The entries of members that have left stop rising.
-	maps.DeleteFunc(e.remoteInputs, func(_ protocol.MemberID, input memberInput) bool { return now.Sub(input.time) > relayIdleTime })
+	maps.DeleteFunc(e.remoteInputs, func(_ protocol.MemberID, input relay.MemberInput) bool { return now.Sub(input.Time) > relayIdleTime })
 	e.rosterTime = e.proof.UnmovedRosterTime
 	for _, id := range e.proof.Members {
-		e.rosterTime = min(e.rosterTime, e.getInput(id).time)
+		e.rosterTime = min(e.rosterTime, e.getInput(id).Time)
 	}
-	e.silences = oldestSilences{{time: now}, {time: now}}
+	e.silences = oldestSilences{{Time: now}, {Time: now}}
 	e.excusedSilences = e.silences
-	e.microphonesTime = now
+	e.microphonesTime, e.isSpeaking = now, false
 	for _, sender := range e.proof.Senders {
 		if !sender.Publishing.Microphone {
 			continue
 		}
 		input := e.getInput(sender.MemberID)
-		input.memberID, input.time = sender.MemberID, max(input.time, sender.ConnectTime)
+		input.MemberID, input.Time = sender.MemberID, max(input.Time, sender.ConnectTime)
+		e.isSpeaking = e.isSpeaking || input.WasSpeaking && now.Sub(input.Time) < maxInputGap
 		if !sender.HasOwnOutage {
-			e.microphonesTime = min(e.microphonesTime, input.time)
+			e.microphonesTime = min(e.microphonesTime, input.Time)
 		}
 		switch p := e.room.participantsByMember[sender.MemberID]; {
-		case p == nil && input.wasSpeaking:
-			input.time = sender.ConnectTime
+		case p == nil && input.WasSpeaking:
+			input.Time = sender.ConnectTime
 		case p != nil && !p.uplink.Microphone.IsSilent:
 			// A failing network may pass the sender's other packets and drop its speech.
-			input.time = min(input.time, engine.egress.Delivery.GetTerm(now).End)
+			input.Time = min(input.Time, engine.egress.Delivery.GetTerm(now).End)
 		}
 		e.silences.addInput(input)
-		input.time = max(input.time, sender.AbsenceTime)
+		input.Time = max(input.Time, sender.AbsenceTime)
 		e.excusedSilences.addInput(input)
 	}
+	e.room.sections.refreshCache(now)
 }
 
 // oldestSilences holds the two microphones that have been silent until the earliest times. The second is for the member of the first.
-type oldestSilences [2]memberInput
+type oldestSilences [2]relay.MemberInput
 
-func (s *oldestSilences) addInput(input memberInput) {
-	if input.time < s[0].time {
+func (s *oldestSilences) addInput(input relay.MemberInput) {
+	if input.Time < s[0].Time {
 		s[0], s[1] = input, s[0]
-	} else if input.time < s[1].time {
+	} else if input.Time < s[1].Time {
 		s[1] = input
 	}
 }
 
 // getSilenceTime returns until when every open microphone but the receiver's own has been heard.
 func (s *oldestSilences) getSilenceTime(receiverID protocol.MemberID) eventloop.Time {
-	if s[0].memberID == receiverID {
-		return s[1].time
+	if s[0].MemberID == receiverID {
+		return s[1].Time
 	}
-	return s[0].time
+	return s[0].Time
 }

@@ -20,7 +20,8 @@ type Room struct {
 	evidence             roomEvidence
 	speakers             speakerSet
 	audible              audibleSet
-	relay                relay
+	partitions           partitionSet
+	sections             sectionSet
 }
 
 // NewRoom returns an empty Room.
@@ -28,8 +29,9 @@ func (e *Engine) NewRoom(config RoomConfig) *Room {
 	e.openedCount++
 	room := &Room{engine: e, config: config, serial: e.openedCount, openTime: e.worker.Loop.Now()}
 	room.participantsByMember, room.evidence.room, room.audible.room = map[protocol.MemberID]*Participant{}, room, room
+	room.sections.room = room
 	room.speakers = speakerSet{room: room, timer: e.worker.Loop.NewTimer(room.speakers.updateSpeakers)}
-	room.egress.Initialize(e.egress, room.relay.handleNewTrack)
+	room.egress.Initialize(e.egress, room.partitions.handleNewTrack)
 	e.rooms = append(e.rooms, room)
 	return room
 }
@@ -39,7 +41,8 @@ func (r *Room) Close() {
 	for len(r.participants) > 0 {
 		r.participants[len(r.participants)-1].Remove()
 	}
-	r.relay.close()
+	r.partitions.close()
+	r.sections.close()
 	r.speakers.timer.Stop()
 	r.egress.Close()
 	r.engine.rooms = sliceutil.RemoveElement(r.engine.rooms, r)

@@ -30,7 +30,7 @@ type speakerSet struct {
 }
 
 func (s *speakerSet) addSource(source *ingest.Microphone) {
-	if !source.IsListed && !s.room.relay.isFollower {
+	if !source.IsListed && !s.room.partitions.isFollower && s.room.sections.ownIndex == 0 {
 		source.IsListed = true
 		s.sources = append(s.sources, source)
 		s.timer.SetNoLaterThan(s.room.engine.worker.Loop.Now().RoundUp(speakerInterval))

@@ -21,6 +21,8 @@ type Demand struct {
 	// Urgency is that of the most urgent keyframe, which is needed on KeyframeLayer.
 	Urgency       keyframe.Urgency
 	KeyframeLayer int
+	// NeedsChain is that of Track.NeedsChain, and concerns only the node of the tiles.
+	NeedsChain bool
 }
 
 // Merge returns the demand of both sets of tiles.
@@ -37,8 +39,25 @@ func (d Demand) Merge(other Demand) Demand {
 
 // measureRoomDemand returns the demand of all tiles in the room.
 func (t *Track) measureRoomDemand(now eventloop.Time) Demand {
-	return t.audience.MeasureDemand(now).Merge(t.RemoteDemand)
+	return t.audience.MeasureDemand(now).Merge(t.getRemoteDemand())
+}
+
+// getRemoteDemand adds the keyframe that a new owner needs, since tiles on other nodes notice the takeover only late.
+func (t *Track) getRemoteDemand() Demand {
+	demand := t.RemoteDemand
+	if demand.TileCount > 0 && t.FrameTime == 0 && t.HasLocalSender() && t.Sender.isInherited {
+		demand.Urgency = max(demand.Urgency, keyframe.Recovery)
+	}
+	return demand
+}
+
+// HandleRemoteDemand requests the keyframe that RemoteDemand needs, if any.
+func (t *Track) HandleRemoteDemand(now eventloop.Time) {
+	t.RequestKeyframe(now, t.getRemoteDemand().Urgency)
 }
 
 // HasLocalSender reports whether the sender's session is in this partition.
 func (t *Track) HasLocalSender() bool { return t.Sender != nil && !t.Sender.isMirror }
+
+// IsShown reports whether this partition has a tile of the track.
+func (t *Track) IsShown() bool { return t.audience.CountTiles() > 0 }

@@ -6,6 +6,8 @@ import (
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/capture"
 	"github.com/curvato/steadycall/internal/media/connection"
+	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/media/rtppacket"
 	"github.com/curvato/steadycall/internal/media/transmit"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/protocol"
@@ -13,6 +15,8 @@ import (
 
 // SenderState is what a mirror cannot learn from the sender's packets.
 type SenderState struct {
+	// sessionID changes when the member's streams start anew.
+	sessionID        uint64
 	publishing       protocol.Publishing
 	encodings        protocol.Encodings
 	uplink, downlink bwe.Summary
@@ -36,8 +40,9 @@ type streamState struct {
 }
 
 // GetSenderState returns a copy that any thread may read.
-func (u *Uplink) GetSenderState() *SenderState {
+func (u *Uplink) GetSenderState(sessionID uint64) *SenderState {
 	state := &SenderState{
+		sessionID:  sessionID,
 		publishing: protocol.Publishing{Microphone: u.Microphone.IsPublished, Camera: u.tracks[0].isPublished, Screen: u.tracks[1].isPublished},
 		encodings:  u.encodings.encodings, uplink: u.steering.estimator.GetSummary(), downlink: u.downlink.Estimator.GetSummary(),
 		clock: u.clock, streams: make([]streamState, len(u.bindings)), presence: u.client.Presence,
@@ -62,27 +67,47 @@ type Mirror struct {
 	client   connection.State
 	downlink transmit.Link
 	uplink   Uplink
+	// isRemote means that the sender is on another node. Such a mirror outlasts a takeover of the sender.
+	isRemote  bool
+	sessionID uint64
+	// firstTakeoverTime is that of the first state.
+	firstTakeoverTime eventloop.Time
 }
 
-// NewMirror returns the sender of tracks, whose audio goes to sink.
-func NewMirror(engine *Engine, tracks [len(TrackSources)]*Track, sink AudioSink) *Mirror {
-	m := &Mirror{}
+// NewMirror returns the sender of tracks, whose audio goes to sink. isRemote means that state is from another node.
+func NewMirror(engine *Engine, tracks [len(TrackSources)]*Track, sink AudioSink, state *SenderState, isRemote bool) *Mirror {
+	m := &Mirror{isRemote: isRemote, sessionID: state.sessionID, firstTakeoverTime: state.takeoverTime}
 	config := connection.Config{MemberID: tracks[0].ID.MemberID, Rights: protocol.Rights{CanPublish: true}}
 	m.client = connection.NewState(engine.Worker, config, nil)
 	m.downlink.Estimator = *bwe.NewBacklogEstimator(transmit.InitialEstimate, 0)
 	m.uplink.isMirror = true
 	m.uplink.Initialize(Config{Engine: engine, Client: &m.client, Downlink: &m.downlink, Audio: sink, Tracks: tracks}, nil)
+	m.SetState(state)
 	return m
 }
 
 // Close detaches the mirror from its tracks and from the audio sink.
 func (m *Mirror) Close() { m.uplink.Close() }
 
+// IsSameSession reports whether state continues the streams of the mirror.
+func (m *Mirror) IsSameSession(state *SenderState) bool { return state.sessionID == m.sessionID }
+
+// GetInputTime returns when the sender's node last heard the client, as far as is known here.
+func (m *Mirror) GetInputTime() eventloop.Time { return m.client.Presence.InputTime }
+
 // SetState takes the sender's latest state.
 func (m *Mirror) SetState(state *SenderState) {
 	u := &m.uplink
-	u.encodings.encodings, u.clock, m.client.Presence = state.encodings, state.clock, state.presence
-	u.isInherited, u.inheritedClocks, m.client.TakeoverTime = state.takeoverTime != 0, state.inheritedClocks, state.takeoverTime
+	u.encodings.encodings, m.client.Presence = state.encodings, state.presence
+	if m.isRemote {
+		u.clock.Follow(state.clock)
+	} else {
+		u.clock = state.clock
+	}
+	// A mirror that precedes the takeover knows which pictures it has passed on.
+	if state.takeoverTime.Sub(m.firstTakeoverTime).Abs() < connection.TickInterval {
+		u.isInherited, u.inheritedClocks, m.client.TakeoverTime = state.takeoverTime != 0, state.inheritedClocks, state.takeoverTime
+	}
 	u.steering.steadiness = state.steadiness
 	u.steering.estimator.SetSummary(state.uplink)
 	m.downlink.Estimator.SetSummary(state.downlink)
@@ -91,8 +116,7 @@ func (m *Mirror) SetState(state *SenderState) {
 			u.bindStream(copied.UplinkStream)
 		}
 		if stream := u.getStream(u.findBinding(copied.SSRC)); stream != nil {
-			stream.Clock = copied.clock
-			stream.Clock.Sender = &u.clock
+			stream.Clock.Follow(copied.clock)
 			if stream.firstPacketTime == 0 {
 				stream.firstTimestamp, stream.firstPacketTime = copied.firstTimestamp, copied.firstPacketTime
 			}
@@ -104,13 +128,24 @@ func (m *Mirror) SetState(state *SenderState) {
 
 // HandlePacket takes one decrypted RTP packet. It ignores errors, which the sender's own partition has counted.
 func (m *Mirror) HandlePacket(data []byte) {
-	m.client.RecordInput()
 	u := &m.uplink
+	if now := u.engine.Loop.Now(); m.isRemote {
+		// Another node's packets do not show that clients reach this one.
+		u.engine.RelayInputTime = now
+	} else {
+		m.client.RecordInput()
+	}
 	packet := &u.engine.packet
 	if packet.Parse(data) != nil {
 		return
 	}
 	if bound := u.findBinding(packet.SSRC); bound != nil {
+		if stream := u.getStream(bound); stream != nil && m.isRemote {
+			stream.skipGap(packet)
+		}
+		if bound.MediaIndex == profile.CameraIndex && m.isRemote {
+			u.tracks[0].skipSilence(u.engine.Loop.Now())
+		}
 		_ = u.dispatchPacket(u.engine.Loop.Now(), bound, packet, data)
 	}
 }
@@ -124,3 +159,62 @@ func (m *Mirror) HandleTick(now eventloop.Time) {
 	// Building the NACKs expires the missing packets.
 	u.engine.Rtcp = u.appendNACKs(u.engine.Rtcp[:0], now)
 }
+
+// skipGap takes a packet of a stream that is relayed only at times. After a long gap its sequence number is ahead,
+// even if the 16 bits have wrapped.
+func (s *incomingStream) skipGap(packet *rtppacket.Packet) {
+	const minGapSeconds = 2
+	if len(packet.Payload) == 0 {
+		return
+	}
+	highest, advance := s.sequences.GetHighest(), int64(int32(packet.Timestamp-s.relayedTimestamp))
+	if highest != 0 && advance > minGapSeconds*s.Clock.Rate {
+		s.sequences.Advance(int64(packet.Sequence - uint16(highest) - 1))
+	}
+	if highest == 0 || advance > 0 || advance < -maxGapTicks {
+		s.relayedTimestamp = packet.Timestamp
+	}
+}
+
+// skipSilence precedes a packet of a camera. A silence of all its layers, as while a relay is repaired, stops none.
+func (t *Track) skipSilence(now eventloop.Time) {
+	if silence := now.Sub(t.PacketTime); silence > layerStopTime/2 && silence < SilenceTime && t.isPublished {
+		for index := range t.Layers {
+			t.Layers[index].PacketTime = t.Layers[index].PacketTime.Add(silence)
+		}
+		t.PacketTime = now
+	}
+}
+
+// PacketLabel is what a relay needs to know of a packet.
+type PacketLabel struct {
+	// The other fields are set only if IsVideo.
+	IsVideo, IsKeyframeStart bool
+	// TrackIndex is in TrackSources, and Layer is the simulcast layer.
+	TrackIndex, Layer uint8
+	CaptureTime       eventloop.Time
+}
+
+// LabelPacket describes the packet that the uplink has just handled. isNew is false for a source that is off, and for
+// video that adds nothing to the earlier packets, such as a probe.
+func (u *Uplink) LabelPacket() (label PacketLabel, isNew bool) {
+	packet := &u.engine.packet
+	bound := u.findBinding(packet.SSRC)
+	if bound == nil || bound.MediaIndex == profile.MicrophoneIndex {
+		return label, bound != nil && u.Microphone.IsPublished
+	}
+	label = PacketLabel{IsVideo: true, TrackIndex: uint8(bound.MediaIndex - profile.CameraIndex), Layer: uint8(bound.Layer)}
+	stream := u.streams[label.TrackIndex][label.Layer]
+	if stream == nil {
+		return label, false
+	}
+	if isNew, stream.hasNewPacket = stream.hasNewPacket, false; len(packet.Payload) > 0 {
+		highest := stream.Clock.Timestamps.GetHighest()
+		label.CaptureTime = stream.Clock.GetCaptureTime(highest + int64(int32(packet.Timestamp-uint32(highest))))
+		label.IsKeyframeStart = stream.info.IsKey && stream.info.IsFirst && stream.info.Spatial == 0
+	}
+	return label, isNew && stream.track.isPublished
+}
+
+// GetTrackIndex returns the index of source in TrackSources.
+func GetTrackIndex(source protocol.Source) int { return max(slices.Index(TrackSources[:], source), 0) }

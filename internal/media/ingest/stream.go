@@ -48,6 +48,8 @@ type incomingStream struct {
 	// firstTimestamp and firstPacketTime are those of the node's first video packet that was not a retransmission, or 0.
 	firstTimestamp  uint32
 	firstPacketTime eventloop.Time
+	// relayedTimestamp is that of the newest packet of a mirror on another node.
+	relayedTimestamp uint32
 }
 
 func newIncomingStream(sender *Uplink, ssrc uint32, clockRate int64, maxRepairAge time.Duration) incomingStream {
@@ -84,6 +86,8 @@ type VideoStream struct {
 	// latestTimestamp is that of the latest original packet with a payload. latestSendTime is the absolute send time of the first that had it.
 	latestTimestamp, latestSendTime uint32
 	baseFrames                      baseFramePredictor
+	// hasNewPacket is set by each packet that is no duplicate, until LabelPacket.
+	hasNewPacket bool
 	// info is scratch space for handleMedia.
 	info frames.PacketInfo
 }
@@ -167,6 +171,7 @@ func (s *VideoStream) mayPrecedeTakeover(sequence uint16) bool {
 func (s *VideoStream) handleMedia(now eventloop.Time, packet *rtppacket.Packet) error {
 	sequence := s.sequences.UnwrapSequence(packet.Sequence)
 	outcome := s.missing.HandlePacket(now, sequence)
+	s.hasNewPacket = s.hasNewPacket || outcome != nack.Old
 	switch outcome {
 	case nack.AfterGap:
 		s.sender.hasNewLoss = true

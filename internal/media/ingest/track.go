@@ -63,6 +63,8 @@ type Track struct {
 	FrameTime   eventloop.Time
 	LastFrameID frames.ID
 	Cache       frames.Cache
+	// HasOldChain means that the cached chain is a copy, which a previous owner may have forwarded.
+	HasOldChain bool
 	sendDelay   sendDelay
 
 	keyframes keyframe.Scheduler
@@ -171,6 +173,7 @@ func (t *Track) handleFrame(now eventloop.Time, f *frames.Frame) {
 	layer.measureFrame(f, maxGap)
 	layer.blockedTime, layer.IsBroken, t.FrameTime = 0, false, now
 	if f.IsKey && f.Layer == 0 {
+		t.HasOldChain = false
 		t.audience.HandleChainStart()
 	}
 	if f.Layer == 0 || !layer.IsAvailable {
@@ -237,7 +240,7 @@ func (t *Track) handleTick(now eventloop.Time) {
 		t.unansweredCount = 0
 	}
 	t.keyframes.Interval = keyframeInterval
-	t.HasKeyframeRequest = t.HasKeyframeRequest || t.RemoteDemand.Urgency != keyframe.None || t.needsNewChain(now)
+	t.HasKeyframeRequest = t.HasKeyframeRequest || t.getRemoteDemand().Urgency != keyframe.None || t.needsNewChain(now)
 	if t.IsFallback() && t.Sender.tracks[0].HasLargeAudience() {
 		t.keyframes.Interval = audienceFallbackInterval
 	} else if t.HasLargeAudience() {

@@ -2,14 +2,16 @@
 //
 // A fallback stream has one small packet for each frame, so a code within the stream could only repeat it. A parity
 // packet instead combines the recent base-layer frames of all streams, and any n parity packets that cover n lost
-// frames restore them. It is a sliding-window linear code over GF(256), like RFC 8681, with the coefficients of a
-// Cauchy matrix. docs/protocol.md has the format, and journal/fallback-parity.md the measurements.
+// frames restore them. Package erasure has the arithmetic.
+// docs/protocol.md has the format, and journal/fallback-parity.md the measurements.
 package parity
 
 import (
 	"encoding/binary"
 	"hash/crc32"
 	"slices"
+
+	"github.com/curvato/steadycall/internal/media/erasure"
 )
 
 const (
@@ -70,9 +72,6 @@ func (f *Frame) parseSymbol(symbol []byte) bool {
 
 func (f *Frame) computeChecksum() uint16 { return uint16(crc32.ChecksumIEEE(f.Data) + f.Timestamp) }
 
-// getCoefficient returns an entry of a Cauchy matrix, each of whose square submatrices is invertible.
-func getCoefficient(row uint8, id FrameID) byte { return inverses[row^uint8(id)] }
-
 // Encoder makes the parity packets of one receiver. The zero value is ready to use.
 type Encoder struct{ row uint8 }
 
@@ -93,7 +92,7 @@ func (e *Encoder) AppendPayload(buffer []byte, frames []Frame) []byte {
 	buffer = append(buffer, make([]byte, symbolSize+(len(frames)+symbolSize)%2)...)
 	var storage [symbolHeaderSize + MaxFrameSize]byte
 	for index := range frames {
-		addMultiple(buffer[start:], frames[index].appendSymbol(storage[:0]), getCoefficient(e.row, frames[index].ID))
+		erasure.AddMultiple(buffer[start:], frames[index].appendSymbol(storage[:0]), erasure.GetCoefficient(e.row, uint8(frames[index].ID)))
 	}
 	return buffer
 }

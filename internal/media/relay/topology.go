@@ -3,12 +3,14 @@ package relay
 import (
 	"net/netip"
 
+	"github.com/curvato/steadycall/internal/media/relay/channel"
+
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/protocol"
 )
 
 // Key is a node's secret. Whoever knows it can send to that node's sections.
-type Key [32]byte
+type Key = channel.Key
 
 // Endpoint says how to reach one owner of a section.
 type Endpoint struct {

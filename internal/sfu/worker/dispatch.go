@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/curvato/steadycall/internal/media/relay"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/transport/ice"
 	"github.com/curvato/steadycall/internal/transport/secure"
@@ -11,7 +12,9 @@ import (
 
 // HandlePacket takes one datagram, which it does not retain. An invalid one is counted and dropped.
 func (w *Worker) HandlePacket(source ice.Endpoint, packet []byte) {
-	if isRedirected := w.dispatchPacket(source, packet); !isRedirected {
+	if route, isRelayed := relay.ParseRoute(packet); isRelayed {
+		w.dispatchRelayDatagram(route, source, packet)
+	} else if isRedirected := w.dispatchPacket(source, packet); !isRedirected {
 		w.totals.PacketsIn++
 		w.totals.BytesIn += uint64(len(packet))
 	}

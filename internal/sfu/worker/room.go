@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/curvato/steadycall/internal/media/forwarder"
+	"github.com/curvato/steadycall/internal/media/relay"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -20,6 +21,9 @@ type room struct {
 	isCheckingClients bool
 	// workerIndexes is empty unless the room is spread.
 	workerIndexes []int
+	// topology is nil unless the room spans nodes, and route unless this worker has its bridge.
+	topology *relay.Topology
+	route    *relay.Route
 }
 
 func newRoom(w *Worker, command mediaplane.OpenRoom) *room {
@@ -42,9 +46,12 @@ func (r *room) promote() {
 		HandleSpeakers: func(speakers protocol.Speakers) {
 			r.worker.config.Emit(mediaplane.SpeakersChanged{Room: r.key, Speakers: speakers})
 		},
-		SendRelay: r.sendRelay,
+		SendRelay: r.sendRelay, SendDatagram: r.worker.sendRelayDatagram, Random: r.worker.config.Random,
 	})
 	r.setWorkers(r.workerIndexes)
+	if r.topology != nil {
+		r.setSections(*r.topology)
+	}
 	for _, s := range r.sessions {
 		s.continueFromReplica()
 	}
@@ -68,6 +75,7 @@ func (r *room) sendRelay(batch *forwarder.RelayBatch) {
 func (r *room) close() {
 	if r.isOwner() {
 		r.media.Close()
+		r.releaseRoute()
 	}
 	for _, s := range r.sessions {
 		s.participant = nil

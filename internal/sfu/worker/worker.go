@@ -80,6 +80,7 @@ type Worker struct {
 	lookahead          lookahead
 	receiveBuffer      []byte
 	sendBuffer         []byte
+	relay              relayState
 	strayPacer         pacer.Pacer
 }
 
@@ -115,6 +116,8 @@ func (w *Worker) HandleCommand(command mediaplane.Command) {
 		if r := w.rooms[command.Room]; r != nil && r.isOwner() {
 			r.media.HandleRelay(command.SourceIndex, command.Batch)
 		}
+	case mediaplane.SetSections:
+		w.runOnRoom(command.Room, func(r *room) { r.setSections(command.Topology) })
 	case mediaplane.PromoteRoom:
 		w.runOnRoom(command.Room, (*room).promote)
 	case mediaplane.SetProof:
@@ -153,7 +156,7 @@ func (w *Worker) HandleCommand(command mediaplane.Command) {
 		reply.Forwarding, reply.LosslessTime = w.engine.Counters, w.engine.ExchangeLosslessTime(command.LosslessTime)
 		reply.LargePacketTimes = w.engine.GetLargePacketTimes()
 		if command.EgressShare.ReceiverLimit > 0 {
-			reply.EgressDemands = w.engine.ListEgressDemands()
+			reply.EgressDemands = w.relay.appendEgressDemands(w.engine.ListEgressDemands(), w.config.Loop.Now())
 		}
 		reply.BusyTime, reply.SheddingLevel = w.config.ReadBusyTime(), w.engine.UpdateShedding()
 		w.config.Emit(reply)
@@ -190,4 +193,6 @@ func (w *Worker) sendDatagram(destination ice.Endpoint, packet []byte) {
 }
 
 // GetPacketCount returns the number of datagrams received and sent.
-func (w *Worker) GetPacketCount() uint64 { return w.totals.PacketsIn + w.totals.PacketsOut }
+func (w *Worker) GetPacketCount() uint64 {
+	return w.totals.PacketsIn + w.totals.PacketsOut + w.relay.packetCount
+}

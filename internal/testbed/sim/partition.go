@@ -73,6 +73,8 @@ type datagram struct {
 	egress impairment
 	// hasPassedRateLimit marks a datagram whose time includes the receiving node's queue.
 	hasPassedRateLimit bool
+	// isFromNode marks one that a node has sent to another.
+	isFromNode bool
 }
 
 func (s *simulation) createPartitions() error {
@@ -160,6 +162,9 @@ func insertDatagram(inbox []datagram, added datagram) []datagram {
 	return slices.Insert(inbox, index, added)
 }
 
-func (d *datagram) getClientEndpoint() ice.Endpoint {
+func (d *datagram) getSourceEndpoint() ice.Endpoint {
+	if d.isFromNode {
+		return ice.Endpoint{Address: encodeAddress(nodeNetwork, int(d.source), 0)}
+	}
 	return ice.Endpoint{Address: encodeAddress(clientNetwork, int(d.source), d.generation)}
 }

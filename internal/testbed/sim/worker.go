@@ -32,6 +32,8 @@ type mediaWorker struct {
 	routes    routeTable
 	// firstCore receives every datagram.
 	firstCore *worker.Worker
+	// random draws the losses between nodes.
+	random *rand.Rand
 	// inbox holds the datagrams on their way; socketBuffer those that have arrived and wait to be read.
 	inbox, socketBuffer []datagram
 	// dueTime points into the partition's workerDueTimes.
@@ -49,7 +51,7 @@ func (i *instance) startWorkers() (fingerprint string) {
 	certificateSeed := i.sim.random.Uint64()
 	for _, partition := range i.sim.partitions {
 		w := &mediaWorker{instance: i, partition: partition, loop: eventloop.New(i.loop.Now()), dueTime: &partition.workerDueTimes[i.process.index]}
-		*w.dueTime = i.loop.Now()
+		*w.dueTime, w.random = i.loop.Now(), rand.New(rand.NewPCG(certificateSeed, uint64(1+partition.workerIndexes[0])))
 		if i.limited != nil {
 			w.thread = &workerThread{Thread: i.limited.machine.NewThread(len(partition.workerIndexes)), passTime: i.loop.Now()}
 		}
@@ -108,6 +110,10 @@ func (w *mediaWorker) emitEvent(event mediaplane.Event) {
 }
 
 func (w *mediaWorker) sendDatagram(destination ice.Endpoint, packet []byte) {
+	if destination.Address.Addr().As4()[0] == nodeNetwork {
+		w.sendToNode(destination, packet)
+		return
+	}
 	process, client := w.instance.process, w.instance.sim.clients[decodeIndex(destination.Address)]
 	w.egressBytes += netem.GetIPPacketSize(destination.Address, len(packet))
 	if isDropped := w.instance.sim.dropsDownlinkDatagram; isDropped != nil && isDropped(w.loop.Now().Sub(startTime), process, client.member.Index, packet) {
@@ -143,7 +149,7 @@ func (w *mediaWorker) applyRateLimit(end eventloop.Time) {
 	})
 	for _, arrived := range queued {
 		w.ingressBytes += netem.GetIPPacketSize(process.mediaAddress, len(arrived.data))
-		if process.device.inbound.drawDrop(w.instance.sim.clients[arrived.source].random) {
+		if process.device.inbound.drawDrop(w.getRandom(&arrived)) {
 			w.partition.pool.ReleaseBuffer(arrived.data)
 			continue
 		}
@@ -155,7 +161,7 @@ func (w *mediaWorker) applyRateLimit(end eventloop.Time) {
 
 // bufferDatagram keeps a datagram that has arrived, unless a fault blocks it or the socket buffer is full.
 func (w *mediaWorker) bufferDatagram(arrived *datagram) {
-	if w.instance.isAlive() && canReach(nil, w.instance.process) && len(w.socketBuffer) < socketBufferPackets {
+	if w.instance.isAlive() && (arrived.isFromNode || canReach(nil, w.instance.process)) && len(w.socketBuffer) < socketBufferPackets {
 		w.socketBuffer = append(w.socketBuffer, *arrived)
 	} else {
 		w.partition.pool.ReleaseBuffer(arrived.data)
@@ -177,7 +183,7 @@ func (w *mediaWorker) runUntil(end eventloop.Time) {
 	}
 	isReachable, count := w.instance.isAlive() && canReach(nil, w.instance.process), 0
 	for ; count < len(w.inbox) && w.inbox[count].time <= end; count++ {
-		if arrived := &w.inbox[count]; isReachable && isRunning {
+		if arrived := &w.inbox[count]; (isReachable || arrived.isFromNode) && isRunning {
 			w.loop.RunUntil(arrived.time)
 			w.handleDatagram(arrived)
 		} else {
@@ -198,7 +204,7 @@ func (w *mediaWorker) runUntil(end eventloop.Time) {
 }
 
 func (w *mediaWorker) handleDatagram(arrived *datagram) {
-	w.firstCore.HandlePacket(arrived.getClientEndpoint(), arrived.data)
+	w.firstCore.HandlePacket(arrived.getSourceEndpoint(), arrived.data)
 	w.partition.pool.ReleaseBuffer(arrived.data)
 }
 

@@ -1,4 +1,4 @@
-package parity
+package erasure
 
 // fieldPolynomial defines GF(256): x^8 + x^4 + x^3 + x^2 + 1.
 const fieldPolynomial = 0x11d
@@ -20,8 +20,8 @@ func buildTables() (products *[256][256]byte, inverses *[256]byte) {
 	return products, inverses
 }
 
-// addMultiple adds factor times source to target, which it extends with zeros to at least the length of source.
-func addMultiple(target, source []byte, factor byte) []byte {
+// AddMultiple adds factor times source to target, which it extends with zeros to at least the length of source.
+func AddMultiple(target, source []byte, factor byte) []byte {
 	if missingCount := len(source) - len(target); missingCount > 0 {
 		target = append(target, make([]byte, missingCount)...)
 	}

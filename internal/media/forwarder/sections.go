@@ -1,0 +1,197 @@
+package forwarder
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/media/beacon"
+	"github.com/curvato/steadycall/internal/media/connection"
+	"github.com/curvato/steadycall/internal/media/ingest"
+	"github.com/curvato/steadycall/internal/media/keyframe"
+	"github.com/curvato/steadycall/internal/media/relay"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// maxRestorationWait ends the wait for a camera after its section's failure. Every receiver that still lacks it has
+// been told to rejoin by then.
+const maxRestorationWait = 3 * time.Second
+
+// sectionSet is what a partition knows of the room's other sections, which are on other nodes.
+//
+// One rule relates them to the watermarks: a section with senders holds every term at the time until which this
+// partition has missed none of its media. After a failure that is so again once the section has heard all its
+// microphones, and each of its cameras that is shown here has had a frame.
+type sectionSet struct {
+	room       *Room
+	isSpanning bool
+	ownIndex   int
+	// isInherited means that this section has had an earlier owner.
+	isInherited bool
+	// bridge is nil except in the first partition.
+	bridge       *relay.Bridge
+	others       []otherSection
+	videoSenders map[protocol.MemberID]beacon.Sender
+	// heardTime is the highest roomEvidence.microphonesTime.
+	heardTime eventloop.Time
+
+	// The other fields are a cache for the beacons, whose beacon.Evidence has the same.
+	provenTimes                     []eventloop.Time
+	silenceTime, excusedSilenceTime eventloop.Time
+}
+
+type otherSection struct {
+	relay.Section
+
+	report relay.Report
+	// term is the period in which its reports have arrived, and have all been of one of its own terms.
+	term       beacon.Term
+	provenTime eventloop.Time
+}
+
+// SetSections declares that the room spans nodes, or replaces its topology.
+func (r *Room) SetSections(topology relay.Topology) {
+	s, loop := &r.sections, r.engine.worker.Loop
+	r.Spread(false)
+	others := make([]otherSection, len(topology.Others))
+	s.videoSenders = map[protocol.MemberID]beacon.Sender{}
+	for index, section := range topology.Others {
+		// The opening of a section is no failure.
+		others[index] = otherSection{provenTime: loop.Now()}
+		if previous := s.findSection(section.Index); previous != nil {
+			others[index] = *previous
+		}
+		others[index].Section = section
+		for _, sender := range section.VideoSenders {
+			s.videoSenders[sender.MemberID] = beacon.Sender{
+				MemberID: sender.MemberID, Publishing: sender.Publishing, HasOwnOutage: sender.HasOwnOutage,
+			}
+		}
+	}
+	s.isSpanning, s.ownIndex, s.others, r.evidence.updateTime = true, topology.Own.Index, others, 0
+	switch {
+	case s.bridge != nil:
+		s.bridge.SetTopology(topology)
+	case !r.partitions.isFollower:
+		config := relay.Config{Loop: loop, Random: r.config.Random, Send: r.config.SendDatagram, Deliver: s.deliverBatch}
+		s.bridge = relay.NewBridge(config, topology)
+		r.partitions.repeatState()
+		for _, index := range slices.Sorted(maps.Keys(r.partitions.peerDemands)) {
+			s.bridge.HandleBatch(index, &relay.Batch{Demands: r.partitions.peerDemands[index]})
+		}
+	}
+}
+
+var errNoBridge = errors.New("partition has no bridge to other sections")
+
+// HandleSectionDatagram takes a datagram with the route of the room's topology, and does not retain it.
+func (r *Room) HandleSectionDatagram(datagram []byte) error {
+	if r.sections.bridge == nil {
+		return errNoBridge
+	}
+	return r.sections.bridge.HandleDatagram(datagram)
+}
+
+func (s *sectionSet) close() {
+	if s.bridge != nil {
+		s.bridge.Close()
+	}
+}
+
+func (s *sectionSet) deliverBatch(batch *relay.Batch) {
+	s.room.config.SendRelay(batch)
+	s.room.HandleRelay(bridgeIndex, batch)
+}
+
+func (s *sectionSet) findSection(index int) *otherSection {
+	for position := range s.others {
+		if s.others[position].Index == index {
+			return &s.others[position]
+		}
+	}
+	return nil
+}
+
+// completeDemands adds what only the tracks of other sections need. A new owner's keyframes bypass the budget, which a
+// large audience always uses up.
+func (s *sectionSet) completeDemands(now eventloop.Time, demands []ingest.Demand) {
+	isRestoring := s.isInherited && now.Sub(s.room.openTime) < connection.RestorationTime
+	for index := range demands {
+		demand := &demands[index]
+		if _, isRemote := s.videoSenders[demand.ID.MemberID]; !isRemote {
+			continue
+		}
+		track := s.room.egress.FindTrack(demand.ID)
+		if demand.NeedsChain = track.NeedsChain(now); isRestoring && track.FrameTime == 0 {
+			demand.Urgency = max(demand.Urgency, keyframe.Outage)
+		}
+	}
+}
+
+// sendReport tells the other sections this one's evidence, if this partition has the bridge.
+func (s *sectionSet) sendReport(now eventloop.Time) {
+	if s.bridge == nil {
+		return
+	}
+	e, report := &s.room.evidence, relay.Report{Dominant: s.room.egress.Dominant}
+	if e.refreshCache(now); e.proof.Ownership != nil {
+		report.Term = e.term
+		for _, ownership := range e.proof.Ownership {
+			// A silent standby has not taken the section for as long as all its members are heard.
+			report.Term = report.Term.Intersect(beacon.Term{End: max(ownership.End, e.rosterTime)})
+		}
+		if s.heardTime = max(s.heardTime, e.microphonesTime); s.heardTime < report.Term.Start {
+			report.Term = beacon.Term{}
+		}
+		if rosterTime := max(e.proof.Roster.End, e.rosterTime); !e.isSpeaking {
+			report.SilenceTime = min(e.silences[0].Time, rosterTime)
+			report.ExcusedSilenceTime = min(e.excusedSilences[0].Time, rosterTime)
+		}
+	}
+	s.bridge.SendReport(report)
+}
+
+func (s *sectionSet) handleReport(report *relay.SectionReport) {
+	// A new owner of section 0 learns the dominant speaker from the others.
+	if report.Dominant != 0 && (report.Index == 0 || s.room.egress.Dominant == 0) {
+		s.room.partitions.setDominant(report.Dominant)
+	}
+	if section := s.findSection(report.Index); section != nil {
+		section.report = report.Report
+		section.term.Extend(report.Term.End, maxInputGap)
+		section.term.Start = max(section.term.Start, report.Term.Start)
+	}
+}
+
+func (s *sectionSet) refreshCache(now eventloop.Time) {
+	s.provenTimes, s.silenceTime, s.excusedSilenceTime = s.provenTimes[:0], now, now
+	for index := range s.others {
+		section := &s.others[index]
+		if !section.HasSenders {
+			section.provenTime = now
+			continue
+		}
+		if section.provenTime >= section.term.Start || s.areCamerasRestored(now, section) {
+			section.provenTime = max(section.provenTime, section.term.End)
+		}
+		s.provenTimes = append(s.provenTimes, section.provenTime)
+		s.silenceTime = min(s.silenceTime, section.report.SilenceTime)
+		s.excusedSilenceTime = min(s.excusedSilenceTime, section.report.ExcusedSilenceTime)
+	}
+}
+
+// areCamerasRestored reports whether each of the section's cameras that is shown here has had a frame in its term.
+func (s *sectionSet) areCamerasRestored(now eventloop.Time, section *otherSection) bool {
+	hasFrame := func(id protocol.MemberID, source protocol.Source) bool {
+		track := s.room.egress.FindTrack(protocol.Track{MemberID: id, Source: source})
+		return track != nil && track.FrameTime >= section.term.Start
+	}
+	isMissing := func(sender relay.VideoSender) bool {
+		camera := s.room.egress.FindTrack(protocol.Track{MemberID: sender.MemberID, Source: protocol.SourceCamera})
+		return sender.Publishing.Camera && !sender.HasOwnOutage && camera != nil && camera.IsShown() &&
+			!hasFrame(sender.MemberID, protocol.SourceCamera) && !hasFrame(sender.MemberID, protocol.SourceFallback)
+	}
+	return now.Sub(section.term.Start) > maxRestorationWait || !slices.ContainsFunc(section.VideoSenders, isMissing)
+}

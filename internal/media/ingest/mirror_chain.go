@@ -1,0 +1,53 @@
+package ingest
+
+import (
+	"github.com/curvato/steadycall/internal/media/connection"
+	"github.com/curvato/steadycall/internal/media/frames"
+	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
+)
+
+// HasScreen reports whether the sender shares its screen.
+func (s *SenderState) HasScreen() bool { return s.publishing.Screen }
+
+// HasScreen reports whether the sender shares its screen.
+func (u *Uplink) HasScreen() bool { return u.tracks[1].isPublished }
+
+// NeedsChain reports whether the track is an idle screen whose present picture cannot be reached from its cache.
+func (t *Track) NeedsChain(now eventloop.Time) bool {
+	// The sender's node has no more than its last copy had.
+	lowest, isCopied := &t.Layers[0], t.HasOldChain && t.PacketTime == t.FrameTime
+	return t.IsScreen() && t.isPublished && !isCopied && now.Sub(t.PacketTime) > ResumeWait &&
+		(len(t.Cache.Frames) == 0 || lowest.IsBroken || lowest.blockedTime != 0)
+}
+
+// silentAudience hides a track's frames from its tiles.
+type silentAudience struct{ Audience }
+
+func (silentAudience) OfferFrame(eventloop.Time, *frames.Frame) {}
+func (silentAudience) HandleLayerChange()                       {}
+
+// FillScreenCache takes the screen's packets since its layers' keyframes, if it NeedsChain. The screen stays idle, so
+// its tiles start from the cache.
+func (m *Mirror) FillScreenCache(packets [][]byte) {
+	u := &m.uplink
+	screen, now := u.tracks[1], u.engine.Loop.Now()
+	if !screen.NeedsChain(now) {
+		return
+	}
+	for layer, previous := range u.streams[1] {
+		if previous != nil {
+			u.bindStream(connection.UplinkStream{SSRC: previous.ssrc, MediaIndex: profile.ScreenIndex, Layer: layer})
+			u.streams[1][layer].Clock = previous.Clock
+		}
+	}
+	audience := screen.audience
+	screen.audience = silentAudience{audience}
+	for _, packet := range packets {
+		m.HandlePacket(packet)
+	}
+	idleTime := now.Add(-UnansweredScreenWait - 1)
+	screen.audience, screen.FrameTime, screen.PacketTime, screen.HasOldChain = audience, idleTime, idleTime, true
+	screen.updateLayers(now)
+	audience.HandleLayerChange()
+}

@@ -1,0 +1,92 @@
+package worker
+
+import (
+	"errors"
+	"net/netip"
+	"time"
+
+	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/media/relay"
+	"github.com/curvato/steadycall/internal/media/relay/channel"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/transport/ice"
+)
+
+// relayMeterPeriod is the time over which the relay's egress is measured.
+const relayMeterPeriod = 500 * time.Millisecond
+
+// relayState is a worker's share of the traffic between nodes. Its datagrams are no evidence about the clients' paths,
+// so they are counted apart.
+type relayState struct {
+	rooms       map[relay.Route]*room
+	packetCount uint64
+	// bitrate is that of the latest whole period, and byteCount the egress since periodStart.
+	bitrate     bwe.Bitrate
+	byteCount   int
+	periodStart eventloop.Time
+}
+
+// getRouteUsername returns the name under which the Router knows a route. No ICE username has a space.
+func getRouteUsername(route relay.Route) string { return " " + string(route[:]) }
+
+func (r *room) setSections(topology relay.Topology) {
+	if r.topology = &topology; !r.isOwner() {
+		return
+	}
+	r.media.SetSections(topology)
+	w := r.worker
+	if r.route == nil && (len(r.workerIndexes) == 0 || r.workerIndexes[0] == w.config.Index) {
+		route := topology.GetRoute()
+		if w.relay.rooms == nil {
+			w.relay.rooms = map[relay.Route]*room{}
+		}
+		r.route, w.relay.rooms[route] = &route, r
+		w.config.Router.SetUsername(getRouteUsername(route), true)
+	}
+}
+
+func (r *room) releaseRoute() {
+	if r.route != nil {
+		delete(r.worker.relay.rooms, *r.route)
+		r.worker.config.Router.SetUsername(getRouteUsername(*r.route), false)
+	}
+}
+
+// dispatchRelayDatagram takes a datagram that another node has sent to the section with route.
+func (w *Worker) dispatchRelayDatagram(route relay.Route, source ice.Endpoint, datagram []byte) {
+	r := w.relay.rooms[route]
+	if r == nil {
+		w.countUnlessRedirected(w.config.Router.RedirectByUsername([]byte(getRouteUsername(route)), source, datagram))
+		return
+	}
+	w.relay.packetCount++
+	w.totals.BytesIn += uint64(len(datagram))
+	switch err := r.media.HandleSectionDatagram(datagram); {
+	case err == nil:
+	case errors.Is(err, channel.ErrAuthentication):
+		w.totals.Dropped.Authentication++
+	case errors.Is(err, channel.ErrDuplicate):
+		w.totals.Dropped.Duplicate++
+	default:
+		w.totals.Dropped.NotForwarding++
+	}
+}
+
+func (w *Worker) sendRelayDatagram(address netip.AddrPort, datagram []byte) {
+	destination := ice.Endpoint{Address: address}
+	w.relay.packetCount++
+	w.relay.byteCount += len(datagram) + getHeaderSize(destination)
+	w.totals.BytesOut += uint64(len(datagram))
+	w.config.Send(destination, datagram)
+}
+
+// appendEgressDemands adds the relay's egress, which no share limits, in parts that every share covers.
+func (s *relayState) appendEgressDemands(demands []bwe.Bitrate, now eventloop.Time) []bwe.Bitrate {
+	if elapsed := now.Sub(s.periodStart); elapsed >= relayMeterPeriod {
+		s.bitrate, s.byteCount, s.periodStart = bwe.ComputeBitrate(s.byteCount, elapsed), 0, now
+	}
+	for rest := s.bitrate; rest > 0; rest -= bwe.MinEstimate {
+		demands = append(demands, min(rest, bwe.MinEstimate))
+	}
+	return demands
+}
