@@ -59,6 +59,8 @@ sfu:
   # media_listen: ":7890"
   # Where clients reach media_listen. List the outside and the inside address of a node behind NAT.
   # media_advertise: [203.0.113.7:40000, 10.0.0.11:7890]
+  # Where other nodes reach media_listen over UDP, for rooms that span nodes.
+  # relay_advertise: 10.0.0.11:7890
   # Also carry media over TCP at those addresses, for networks that block UDP.
   # media_tcp: true
 

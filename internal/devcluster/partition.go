@@ -34,6 +34,8 @@ func (p *Process) SetIsolation(isolation Isolation) error {
 // partition holds the endpoint of each process, by name.
 type partition struct {
 	endpoints sync.Map
+	// nodesByAddress holds the Process of each SFU that has a datagramRelay, by its media address.
+	nodesByAddress sync.Map
 	// mutex guards changed and every endpoint's isolation.
 	mutex sync.Mutex
 	// changed is closed and replaced at each change, if a relay waits for one.
@@ -74,11 +76,20 @@ func (p *partition) setIsolation(target *endpoint, isolation Isolation) {
 	}
 }
 
+func (i Isolation) isBlocked(destination Isolation) bool {
+	return i.IsOutboundBlocked || destination.IsInboundBlocked || i.PartitionSide != destination.PartitionSide
+}
+
+func (p *partition) isReachableNow(source, destination *Process) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return !p.getEndpoint(source.Name).isolation.isBlocked(p.getEndpoint(destination.Name).isolation)
+}
+
 func (p *partition) waitUntilReachable(source, destination *endpoint) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for source.isolation.IsOutboundBlocked || destination.isolation.IsInboundBlocked ||
-		source.isolation.PartitionSide != destination.isolation.PartitionSide {
+	for source.isolation.isBlocked(destination.isolation) {
 		if p.changed == nil {
 			p.changed = make(chan struct{})
 		}

@@ -17,6 +17,7 @@ const (
 	// tlsPortOffset is an SFU's port for media inside TLS.
 	tlsPortOffset = 4
 	// relayPortOffset is the first of the relays in front of the ports from clusterPortOffset.
+	// As a UDP port, it is in front of an SFU's media port.
 	relayPortOffset = 5
 	portBlockSize   = 8
 )

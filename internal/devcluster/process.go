@@ -42,6 +42,8 @@ type Process struct {
 	TLSDirectory  string
 	// Inbound and Outbound shape the traffic through the relays. The caller passes its clients' traffic through them.
 	Inbound, Outbound Shaper
+	// Egress is Options.NodeEgress, for an SFU's media to other nodes. The caller passes that to its clients through it.
+	Egress EgressQueue
 
 	cluster *Cluster
 	// launcher is a command that executes the process, or empty.

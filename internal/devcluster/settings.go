@@ -55,6 +55,13 @@ func (c *Cluster) addProcess(role config.Role, index int) error {
 		c.configureGateway(process, ports)
 	case config.RoleSFU:
 		c.configureSFU(process, ports, netip.AddrPortFrom(mediaIP, ports.first+publicPortOffset), index)
+		if c.options.IsPartitionable || c.options.NodeEgress > 0 {
+			address := netip.AddrPortFrom(mediaIP, ports.first+relayPortOffset)
+			process.settings["sfu.relay_advertise"] = address.String()
+			if err := c.startDatagramRelay(process, address); err != nil {
+				return err
+			}
+		}
 	}
 	maps.Copy(process.settings, c.options.Settings)
 	c.Processes = append(c.Processes, process)
@@ -87,6 +94,7 @@ func (c *Cluster) configureGateway(process *Process, ports *portBlock) {
 
 func (c *Cluster) configureSFU(process *Process, ports *portBlock, mediaAddress netip.AddrPort, index int) {
 	process.MediaAddress, process.cpuLimit = mediaAddress, c.options.NodeCPULimit
+	process.Egress.limit = c.options.NodeEgress
 	process.settings["sfu.media_listen"] = mediaAddress.String()
 	process.settings["sfu.cluster_listen"] = process.clusterListenAddress
 	process.settings["sfu.cluster_advertise"] = process.Address

@@ -53,3 +53,25 @@ func (s *Shaper) getTransmitTime(size int) time.Duration {
 
 // DrawLoss returns true with the probability lossShare.
 func DrawLoss(lossShare float64) bool { return lossShare > 0 && rand.Float64() < lossShare }
+
+// EgressQueue is a drop-tail queue at limit; 0 means no limit. It is safe for concurrent use.
+type EgressQueue struct {
+	limit         bwe.Bitrate
+	mutex         sync.Mutex
+	lastDeparture eventloop.Time
+}
+
+// AdmitPacket returns how long a packet of size bytes waits, and whether it is dropped.
+func (q *EgressQueue) AdmitPacket(now eventloop.Time, size int) (delay time.Duration, isDropped bool) {
+	if q.limit == 0 {
+		return 0, false
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	departure := max(now, q.lastDeparture).Add(q.limit.GetDuration(size))
+	if departure.Sub(now) > shaperBuffer {
+		return 0, true
+	}
+	q.lastDeparture = departure
+	return departure.Sub(now), false
+}

@@ -57,7 +57,11 @@ func Run(ctx context.Context, process *role.Process) error {
 	if s.media, err = listenForMedia(process, candidates, s.postWorkerEvent); err != nil {
 		return err
 	}
-	s.node = control.New(s.buildControlConfig(candidates))
+	controlConfig := s.buildControlConfig(candidates)
+	if controlConfig.RelayAddress, err = settings.ParseRelayAddress(); err != nil {
+		return err
+	}
+	s.node = control.New(controlConfig)
 	monitor, err := process.ServeMonitoring(settings.MonitoringListen, s.getStatus)
 	if err != nil {
 		return err

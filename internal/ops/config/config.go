@@ -80,6 +80,7 @@ type Gateway struct {
 type SFU struct {
 	MediaListen     string
 	MediaAdvertise  []string
+	RelayAdvertise  string
 	IsTCPEnabled    bool
 	TLSListen       string
 	TLSAdvertise    string
@@ -134,6 +135,7 @@ func (c *Config) defineSettings(settings *pflag.FlagSet) {
 	settings.StringVar(&c.Gateway.MonitoringListen, "gateway.monitoring_listen", "127.0.0.1:7889", "HTTP address for metrics, health and status.")
 
 	settings.StringVar(&c.SFU.MediaListen, "sfu.media_listen", ":7890", "UDP address for media.")
+	settings.StringVar(&c.SFU.RelayAdvertise, "sfu.relay_advertise", "", "The ip:port at which other nodes reach sfu.media_listen.")
 	settings.StringSliceVar(&c.SFU.MediaAdvertise, "sfu.media_advertise", nil, "Each ip:port at which clients reach sfu.media_listen.")
 	settings.BoolVar(&c.SFU.IsTCPEnabled, "sfu.media_tcp", true, "Also carry media over TCP, at the same addresses, for networks that block UDP.")
 	settings.StringVar(&c.SFU.TLSListen, "sfu.tls_listen", "", "TCP address for media inside TLS, usually :443, for networks that allow nothing else. Empty turns it off.")

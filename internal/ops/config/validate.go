@@ -26,6 +26,9 @@ func (c *Config) fillAdvertisedAddresses() {
 	if address := c.deriveAddress(c.SFU.MediaListen); len(c.SFU.MediaAdvertise) == 0 && address != "" {
 		c.SFU.MediaAdvertise = []string{address}
 	}
+	if _, isValid := parseMediaAddress(c.deriveAddress(c.SFU.MediaListen)); isValid {
+		fill(&c.SFU.RelayAdvertise, c.SFU.MediaListen)
+	}
 }
 
 // deriveAddress returns listen, with node.ip in place of a wildcard host, or "" if there is no host to use.
@@ -98,6 +101,9 @@ func (c *Config) Validate(role Role) error {
 		problems = append(problems, checkAdvertised("gateway.cluster_advertise", c.Gateway.ClusterAdvertise))
 	case RoleSFU:
 		_, err := c.SFU.ParseMediaAddresses()
+		if err == nil {
+			_, err = c.SFU.ParseRelayAddress()
+		}
 		problems = append(problems, err, c.SFU.checkTLS(),
 			checkAdvertised("sfu.cluster_advertise", c.SFU.ClusterAdvertise),
 			checkPresent("sfu.media_advertise or node.ip", len(c.SFU.MediaAdvertise) > 0))
@@ -109,13 +115,31 @@ func (c *Config) Validate(role Role) error {
 func (s *SFU) ParseMediaAddresses() ([]netip.AddrPort, error) {
 	addresses := make([]netip.AddrPort, len(s.MediaAdvertise))
 	for index, item := range s.MediaAdvertise {
-		address, err := netip.ParseAddrPort(item)
-		if err != nil || address.Addr().IsUnspecified() || address.Port() == 0 {
+		address, isValid := parseMediaAddress(item)
+		if !isValid {
 			return nil, fmt.Errorf("sfu.media_advertise has %q, expected ip:port, such as 192.0.2.1:7890 or [2001:db8::1]:7890", item)
 		}
 		addresses[index] = address
 	}
 	return addresses, nil
+}
+
+// ParseRelayAddress parses sfu.relay_advertise. If that is empty, it returns the first of sfu.media_advertise, if any.
+func (s *SFU) ParseRelayAddress() (netip.AddrPort, error) {
+	text := s.RelayAdvertise
+	if text == "" && len(s.MediaAdvertise) > 0 {
+		text = s.MediaAdvertise[0]
+	}
+	address, isValid := parseMediaAddress(text)
+	if !isValid && text != "" {
+		return address, fmt.Errorf("sfu.relay_advertise is %q, expected ip:port, such as 10.0.0.11:7890", text)
+	}
+	return address, nil
+}
+
+func parseMediaAddress(text string) (address netip.AddrPort, isValid bool) {
+	address, err := netip.ParseAddrPort(text)
+	return address, err == nil && !address.Addr().IsUnspecified() && address.Port() != 0
 }
 
 func (s *SFU) checkTLS() error {

@@ -3,6 +3,7 @@ package control
 import (
 	"log/slog"
 	"math/rand/v2"
+	"net/netip"
 
 	"github.com/curvato/steadycall/internal/cluster/generation"
 	"github.com/curvato/steadycall/internal/cluster/liveness"
@@ -48,6 +49,8 @@ type Config struct {
 	// Zone is the failure zone. A standby is in another zone whenever one exists.
 	Zone       string
 	Candidates []mediaplane.Candidate
+	// RelayAddress is where other nodes reach the media port.
+	RelayAddress netip.AddrPort
 	// Fingerprint is that of the DTLS certificate: "sha-256 AB:CD:...".
 	Fingerprint string
 	// ExpectsData makes an empty store a loss, and never a first installation.

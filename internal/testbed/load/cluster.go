@@ -90,7 +90,6 @@ func startLocalCluster(ctx context.Context, plan *scenario.Plan, options devclus
 	for _, child := range c.Processes {
 		process := &localProcess{Process: child}
 		process.link.process, process.link.region = child, locations[child.Location].Region
-		process.link.egress.limit = servers.NodeEgress
 		c.processes[child.Name] = process
 		switch {
 		case child.Role == config.RoleSFU && (options.IsPartitionable || servers.NodeEgress > 0):

@@ -93,7 +93,7 @@ func (h *host) getRoute(address netip.AddrPort, node *serverLink) *nodeRoute {
 	route := &nodeRoute{host: h, address: address, path: h.config.network.getPath(h.member.Region, node)}
 	route.down = netem.NewDelayLine(loop, &h.loop.pool, func(packet []byte, isDropped bool) {
 		if h.participant != nil {
-			delay, isOverLimit := node.egress.admitPacket(loop.Now(), netem.GetIPPacketSize(address, len(packet)))
+			delay, isOverLimit := node.process.Egress.AdmitPacket(loop.Now(), netem.GetIPPacketSize(address, len(packet)))
 			h.participant.HandleEgressDatagram(address, packet, delay, isDropped || isOverLimit)
 		}
 	})

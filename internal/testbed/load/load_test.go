@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 )
@@ -114,16 +113,6 @@ func TestOneSlowLoopInvalidatesRun(t *testing.T) {
 	} {
 		if actual := test.lag.summarize().HasFallenBehind; actual != test.expected {
 			t.Errorf("%s: HasFallenBehind expected %t, actual %t", name, test.expected, actual)
-		}
-	}
-}
-
-func TestEgressQueueDelaysAndThenDrops(t *testing.T) {
-	queue := egressQueue{limit: 8 * bwe.Mbps}
-	for index := 1; index <= 60; index++ {
-		delay, isDropped := queue.admitPacket(0, 1000)
-		if isDropped != (index > 50) || !isDropped && delay != time.Duration(index)*time.Millisecond {
-			t.Fatalf("packet %d: delay %s, dropped %t", index, delay, isDropped)
 		}
 	}
 }

@@ -7,17 +7,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/curvato/steadycall/internal/devcluster"
-	"github.com/curvato/steadycall/internal/media/bwe"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 )
 
 const (
-	// egressBuffer is the length of a capped node's transmit queue.
-	egressBuffer = 50 * time.Millisecond
 	// reservedFileCount covers the generator's loops, logs and status requests.
 	reservedFileCount = 200
 )
@@ -60,7 +55,6 @@ type serverLink struct {
 	process           *devcluster.Process
 	region            int
 	inbound, outbound gate
-	egress            egressQueue
 }
 
 // gate drops datagrams and delays TCP streams while it is blocked.
@@ -83,27 +77,6 @@ func (g *gate) setBlocked(isBlocked bool) {
 func (g *gate) waitUntilOpen() {
 	g.mutex.RLock()
 	defer g.mutex.RUnlock()
-}
-
-// egressQueue is a drop-tail queue at limit; 0 means no limit.
-type egressQueue struct {
-	limit         bwe.Bitrate
-	mutex         sync.Mutex
-	lastDeparture eventloop.Time
-}
-
-func (q *egressQueue) admitPacket(now eventloop.Time, size int) (delay time.Duration, isDropped bool) {
-	if q.limit == 0 {
-		return 0, false
-	}
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	departure := max(now, q.lastDeparture).Add(q.limit.GetDuration(size))
-	if departure.Sub(now) > egressBuffer {
-		return 0, true
-	}
-	q.lastDeparture = departure
-	return departure.Sub(now), false
 }
 
 type gatedConnection struct {

@@ -111,6 +111,7 @@ func (s *simulation) startInstance(process *process) {
 			Loop: i.loop, Network: i, Store: storeClient, Workers: workerSet{i}, Random: s.forkRandom(), Logger: logger,
 			Name: process.name, Address: process.name, Zone: process.zone, Fingerprint: fingerprint,
 			Candidates:      []mediaplane.Candidate{{Address: process.mediaAddress, Protocol: ice.ProtocolUDP}},
+			RelayAddress:    process.mediaAddress,
 			MaxParticipants: cluster.NodeMaxParticipants, EgressLimit: cluster.NodeEgress, ExpectsData: s.isInstalled(),
 			DataRates: datalog.Rates{BytesPerSecond: cluster.DataBytesPerSecond},
 		})

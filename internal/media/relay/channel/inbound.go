@@ -33,9 +33,10 @@ type Inbound struct {
 	missing nack.Generator
 	// peerTime is the send time of the datagram with the highest sequence number, which arrived at arrivalTime.
 	peerTime, arrivalTime eventloop.Time
-	lossRate              float64
-	decoder               parityDecoder
-	chunk                 []byte
+	// lossRate weights the nth loss of a burst by n, since a burst needs that much more parity to be repaired as soon.
+	lossRate float64
+	decoder  parityDecoder
+	chunk    []byte
 }
 
 // Accept authenticates a datagram with an unknown salt, and returns its greeting. Pass the result to Attach, and then
@@ -89,7 +90,8 @@ func (c *Channel) HandleDatagram(datagram []byte) error {
 	}
 	in.chunk, payload = payload[len(payload):], slices.Clip(payload)
 	if lostCount := sequence - in.window.GetHighest() - 1; lostCount >= 0 {
-		in.lossRate += (float64(min(lostCount, maxCountedBurst)) - in.lossRate) / lossMemory
+		burst := float64(min(lostCount, maxCountedBurst))
+		in.lossRate += (burst*(burst+1)/2 - in.lossRate) / lossMemory
 		in.peerTime, in.arrivalTime = getSendTime(payload), c.config.Loop.GetArrivalTime()
 	}
 	c.handlePayload(now, sequence, payload)
