@@ -89,7 +89,7 @@ func NewBridge(config Config, topology Topology) *Bridge {
 	encoder := coding.NewEncoder(nil, 0)
 	topology.Own.code(&encoder)
 	b.greeting, b.own = encoder.GetData(), b.openOrigin(topology.Own.Index)
-	b.own.epoch = topology.Own.Epoch
+	b.own.owner = ownerID{topology.Own.Epoch, uint16(config.Random.Uint32())}
 	b.tickTimer = config.Loop.RunEvery(connection.TickInterval, b.handleTick)
 	b.demandTimer, b.deliveryTimer = config.Loop.NewTimer(b.updateDemands), config.Loop.NewTimer(b.deliverBatch)
 	b.SetTopology(topology)

@@ -88,7 +88,7 @@ func (b *Bridge) handleChainRequest(p *peer, memberID protocol.MemberID) {
 		}
 	}
 	t.next = message{
-		kind: kindChain, originIndex: b.own.index, epoch: b.own.epoch, serial: s.chain.serial,
+		kind: kindChain, originIndex: b.own.index, owner: b.own.owner, serial: s.chain.serial,
 		entry: Entry{MemberID: memberID}, chainLength: len(t.packets),
 	}
 	b.transfers = append(b.transfers, t)
@@ -130,7 +130,7 @@ func (b *Bridge) requestChain(o *origin, memberID protocol.MemberID) {
 // handleChainPart delivers a complete chain, unless the screen has changed since.
 func (b *Bridge) handleChainPart(o *origin, m *message) {
 	s := o.sources[m.entry.MemberID]
-	if s == nil || m.epoch != o.epoch || m.serial < s.chain.serial || m.chainIndex >= m.chainLength {
+	if s == nil || m.owner != o.owner || m.serial < s.chain.serial || m.chainIndex >= m.chainLength {
 		return
 	}
 	d := &s.download

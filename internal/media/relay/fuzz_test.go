@@ -76,7 +76,7 @@ func buildSeedScript() (script []byte) {
 		kindDemand, kindSubscribe, kindReport, kindState, kindPacket, kindChainRequest, kindChain, kindEnd,
 	} {
 		m := message{
-			kind: kind, originIndex: 1, epoch: 1, serial: int64(serial), entry: entry, chainLength: 1,
+			kind: kind, originIndex: 1, owner: ownerID{epoch: 1}, serial: int64(serial), entry: entry, chainLength: 1,
 			demand: ingest.Demand{ID: protocol.Track{MemberID: 1, Source: protocol.SourceScreen}, TileCount: 1},
 		}
 		encoder := coding.NewEncoder(nil, 1)

@@ -28,13 +28,20 @@ const (
 	kindChain
 )
 
+// ownerID names one owner of a section. A section that was deleted starts again from the first epoch.
+type ownerID struct {
+	epoch profile.Epoch
+	// incarnation is random.
+	incarnation uint16
+}
+
 // message concerns the senders of one section, which is its origin.
 type message struct {
 	kind        messageKind
 	originIndex int
-	// serial numbers the messages of the origin's owner with epoch, from 1. For kindSubscribe it is the highest that
+	// serial numbers the messages of the origin's owner, from 1. For kindSubscribe it is the highest that
 	// the subscriber has, or 0. For kindChain it is that of the chain's last packet.
-	epoch  profile.Epoch
+	owner  ownerID
 	serial int64
 
 	demand ingest.Demand
@@ -51,7 +58,8 @@ func (m *message) code(c *coding.Coder) {
 		m.demand.Code(c)
 		return
 	}
-	coding.CodeInteger(c, &m.epoch)
+	coding.CodeInteger(c, &m.owner.epoch)
+	coding.CodeInteger(c, &m.owner.incarnation)
 	coding.CodeBounded(c, &m.serial, 1<<60)
 	if m.kind >= kindState {
 		coding.CodeInteger(c, &m.entry.MemberID)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/media/ingest"
-	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/media/relay/channel"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/protocol"
@@ -33,8 +32,8 @@ type origin struct {
 	// parentTime is when a report last came from the parent, and shortcutEndTime when the shortcut stops being renewed.
 	parentTime, shortcutEndTime eventloop.Time
 
-	// serials are those of the owner with epoch, whose latest new message arrived at messageTime.
-	epoch        profile.Epoch
+	// serials are those of owner, whose latest new message arrived at messageTime.
+	owner        ownerID
 	serials      channel.Window
 	reportSerial int64
 	messageTime  eventloop.Time
@@ -114,7 +113,7 @@ func (b *Bridge) publishEntry(partitionIndex int, m *message) {
 
 func (b *Bridge) publishMessage(m *message) {
 	o := b.own
-	m.originIndex, m.epoch, m.serial = o.index, o.epoch, o.serials.GetHighest()+1
+	m.originIndex, m.owner, m.serial = o.index, o.owner, o.serials.GetHighest()+1
 	o.serials.Add(m.serial)
 	if m.kind == kindPacket {
 		o.history = append(o.history, publishedPacket{*m, b.config.Loop.Now()})
@@ -125,14 +124,13 @@ func (b *Bridge) publishMessage(m *message) {
 // receiveMessage takes a message of another section from the peer p. It may arrive on two paths, and in any order.
 func (b *Bridge) receiveMessage(o *origin, p *peer, m *message) {
 	now := b.config.Loop.Now()
-	// A section that was deleted starts again from the first epoch and serial.
-	if m.epoch > o.epoch || now.Sub(o.messageTime) > ownerTimeout && (m.epoch < o.epoch || o.serials.Contains(m.serial)) {
-		o.epoch, o.serials, o.reportSerial = m.epoch, channel.Window{}, 0
+	if m.owner.epoch > o.owner.epoch || m.owner != o.owner && now.Sub(o.messageTime) > ownerTimeout {
+		o.owner, o.serials, o.reportSerial = m.owner, channel.Window{}, 0
 		for _, s := range o.sources {
 			s.state.serial, s.chain.serial = 0, 0
 		}
 	}
-	if m.epoch != o.epoch {
+	if m.owner != o.owner {
 		return
 	}
 	if m.kind == kindReport && p.Index == o.parentIndex {

@@ -79,7 +79,7 @@ func (b *Bridge) handleSubscribe(o *origin, p *peer, m *message) {
 		return
 	}
 	s.isStarted = true
-	if m.epoch != o.epoch || m.serial == 0 {
+	if m.owner != o.owner || m.serial == 0 {
 		return
 	}
 	for _, f := range s.feeds {

@@ -110,6 +110,6 @@ func (b *Bridge) renewSubscription(o *origin, s *subscription, p *peer, demands 
 	}
 	if s.demands = demands; now.Sub(s.subscribeTime) >= subscribeInterval {
 		s.subscribeTime = now
-		b.sendMessage(p, &message{kind: kindSubscribe, originIndex: o.index, epoch: o.epoch, serial: o.serials.GetHighest()})
+		b.sendMessage(p, &message{kind: kindSubscribe, originIndex: o.index, owner: o.owner, serial: o.serials.GetHighest()})
 	}
 }
