@@ -55,8 +55,11 @@ func main() {
 }
 
 func runBenchmark(ctx context.Context, o options) error {
-	if o.joinCount < roomSize*2*requestCount || o.messageRate < 1 || o.shardCount < 1 || o.gatewayCount < 2 || o.nodeCount < 3 {
-		return fmt.Errorf("expected at least %d joins, 1 message, 1 shard, 2 gateways and 3 nodes", roomSize*2*requestCount)
+	minJoinCount := roomSize * len(requestPhases) * requestCount
+	if o.joinCount < minJoinCount || o.messageRate < 1 || o.shardCount < 1 || o.gatewayCount < 2 || o.nodeCount < 3 ||
+		o.downDuration < phaseDuration {
+		return fmt.Errorf("expected at least %d joins, 1 message, 1 shard, 2 gateways, 3 nodes and a -down of %s",
+			minJoinCount, phaseDuration)
 	}
 	directory, err := os.MkdirTemp("", "steadycall-bench-")
 	if err != nil {
@@ -98,7 +101,8 @@ func runBenchmark(ctx context.Context, o options) error {
 	if err != nil {
 		return err
 	}
-	total.printTimeline(&p)
+	printTimeline(&p, "chat", total.MaxChatLatencies)
+	printTimeline(&p, "mute or removal", total.MaxRequestLatencies)
 	return total.printVerdict(&p)
 }
 
@@ -139,7 +143,7 @@ func applyFaults(ctx context.Context, o options, p *plan, cluster *devcluster.Cl
 			} else {
 				node.Kill()
 			}
-			return nil
+			return measureRequests(ctx, p, cluster, failoverPhase, total)
 		}},
 		{nodeFaultOffset + p.DownDuration, func() error { return measureRequests(ctx, p, cluster, nodeDownPhase, total) }},
 	} {

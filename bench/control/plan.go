@@ -11,7 +11,7 @@ const (
 	roomSize      = 6
 	phaseDuration = 10 * time.Second
 	settleTime    = 5 * time.Second
-	// requestCount is the number of mutes, and of removals, in each of their two phases.
+	// requestCount is the number of mutes, and of removals, in each of requestPhases.
 	requestCount = 200
 
 	// The offsets count from the first join of a chat room.
@@ -29,6 +29,8 @@ const (
 	failoverPhase = "after the node's failure"
 	nodeDownPhase = "with a node down"
 )
+
+var requestPhases = []string{healthyPhase, failoverPhase, nodeDownPhase}
 
 // plan is what a generator needs. The load is open-loop: each latency counts from the scheduled time.
 type plan struct {

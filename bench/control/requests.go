@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,10 +21,7 @@ func measureRequests(ctx context.Context, p *plan, cluster *devcluster.Cluster, 
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	var mutex sync.Mutex
-	startTime, firstRoomIndex := time.Now(), 0
-	if phase == nodeDownPhase {
-		firstRoomIndex = requestCount
-	}
+	startTime, firstRoomIndex := time.Now(), requestCount*slices.Index(requestPhases, phase)
 	for index := range 2 * requestCount {
 		scheduledTime := startTime.Add(phaseDuration * time.Duration(index) / (2 * requestCount))
 		if err := sleepUntil(ctx, scheduledTime); err != nil {
@@ -42,6 +40,8 @@ func measureRequests(ctx context.Context, p *plan, cluster *devcluster.Cluster, 
 			mutex.Lock()
 			defer mutex.Unlock()
 			total.addLatency(name+" "+phase, latency)
+			second := int(scheduledTime.Sub(p.StartTime).Seconds())
+			total.MaxRequestLatencies[second] = max(total.MaxRequestLatencies[second], latency)
 			if err != nil {
 				total.Failures[name+" "+phase+": "+err.Error()]++
 			} else if reply["enforced"] == false {

@@ -16,6 +16,8 @@ var measurements = []struct {
 	{"chat " + healthyPhase, 0},
 	{"chat " + failoverPhase, 0},
 	{"chat " + nodeDownPhase, 0},
+	{"mute " + failoverPhase, 0},
+	{"remove " + failoverPhase, 0},
 	{"join " + surgePhase, time.Second},
 	{"chat " + quietPhase, 100 * time.Millisecond},
 	{"mute " + healthyPhase, 100 * time.Millisecond},
@@ -28,13 +30,14 @@ type results struct {
 	// Latencies is keyed by measurement, and Failures by description.
 	Latencies map[string][]time.Duration
 	Failures  map[string]int
-	// MaxChatLatencies is keyed by the second in which the message was sent, counted from the plan's StartTime.
-	MaxChatLatencies map[int]time.Duration
+	// These are keyed by the second in which the message or request was sent, counted from the plan's StartTime.
+	MaxChatLatencies, MaxRequestLatencies map[int]time.Duration
 }
 
 func newResults() *results {
 	return &results{
-		Latencies: map[string][]time.Duration{}, Failures: map[string]int{}, MaxChatLatencies: map[int]time.Duration{},
+		Latencies: map[string][]time.Duration{}, Failures: map[string]int{},
+		MaxChatLatencies: map[int]time.Duration{}, MaxRequestLatencies: map[int]time.Duration{},
 	}
 }
 
@@ -59,12 +62,12 @@ func (r *results) addChatLatency(second int, latency time.Duration) {
 }
 
 // printTimeline tells periodic work in the servers from the effects of a phase.
-func (r *results) printTimeline(p *plan) {
-	fmt.Println("maximum chat latency of each second, in milliseconds")
-	for seconds := range slices.Chunk(slices.Sorted(maps.Keys(r.MaxChatLatencies)), 10) {
+func printTimeline(p *plan, name string, maxLatencies map[int]time.Duration) {
+	fmt.Printf("maximum %s latency of each second, in milliseconds\n", name)
+	for seconds := range slices.Chunk(slices.Sorted(maps.Keys(maxLatencies)), 10) {
 		fmt.Printf("%s %3d s", p.getTime(time.Duration(seconds[0])*time.Second).UTC().Format(time.TimeOnly), seconds[0])
 		for _, second := range seconds {
-			fmt.Printf(" %4d", r.MaxChatLatencies[second].Milliseconds())
+			fmt.Printf(" %4d", maxLatencies[second].Milliseconds())
 		}
 		fmt.Println()
 	}
