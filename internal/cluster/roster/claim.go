@@ -43,9 +43,10 @@ func writeClaim(loop *eventloop.Loop, target store.Store, header Header, owner G
 			done(nil, err)
 			return
 		}
-		writer := newWriter(loop, target, stored)
-		writer.FirstMessagePage = messagePage
-		done(writer, nil)
+		buildWriter(loop, target, stored, func(writer *Writer) {
+			writer.FirstMessagePage = messagePage
+			done(writer, nil)
+		})
 	}
 	roomLoader.isExclusive = true
 	transaction := store.Transaction{If: newHeaderCondition(header), Then: []store.Operation{claimed.newPut()}}

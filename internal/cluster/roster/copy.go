@@ -22,9 +22,7 @@ type Copy struct {
 // newCopy applies log over members.
 func newCopy(header Header, members []Record, log []Change) Copy {
 	copied := Copy{Header: header, Members: members, Log: log}
-	for index := range log {
-		copied.applyToMembers(&log[index])
-	}
+	copied.applyToMembers(log)
 	return copied
 }
 
@@ -41,7 +39,8 @@ type Delta struct {
 // GetCopy returns the committed state.
 func (w *Writer) GetCopy() *Copy {
 	copied := &Copy{Header: w.header, Log: slices.Clip(w.Committed.log), Removals: w.removals, Attempts: w.attempts.committed.ListValues()}
-	for _, record := range w.Committed.ListRecords() {
+	copied.Members = slices.Grow(copied.Members, w.Committed.GetMemberCount())
+	for record := range w.Committed.members.IterateValues() {
 		copied.Members = append(copied.Members, *record)
 	}
 	return copied
@@ -125,9 +124,7 @@ func (c *Copy) ApplyDelta(delta *Delta) *Copy {
 		if len(delta.Removals) > 0 {
 			c.Removals = delta.Removals
 		}
-		for index := range delta.Log {
-			c.applyToMembers(&delta.Log[index])
-		}
+		c.applyToMembers(delta.Log)
 	}
 	c.Header = delta.Header
 	for len(c.Log) > 0 && c.Header.hasExpired(&c.Log[0]) {
@@ -140,14 +137,23 @@ func (c *Copy) findMember(id protocol.MemberID) (index int, isFound bool) {
 	return slices.BinarySearchFunc(c.Members, id, func(record Record, id protocol.MemberID) int { return cmp.Compare(record.ID, id) })
 }
 
-func (c *Copy) applyToMembers(change *Change) {
-	index, isFound := c.findMember(change.Record.ID)
-	switch {
-	case isFound && change.Kind == protocol.ChangeLeave:
-		c.Members = slices.Delete(c.Members, index, index+1)
-	case isFound:
-		c.Members[index] = change.Record
-	case change.Kind != protocol.ChangeLeave:
-		c.Members = slices.Insert(c.Members, index, change.Record)
+// applyToMembers deletes those who leave in one pass, since one deletion for each would take quadratic time.
+func (c *Copy) applyToMembers(changes []Change) {
+	hasLeft := map[protocol.MemberID]bool{}
+	for changeIndex := range changes {
+		change := &changes[changeIndex]
+		if change.Kind == protocol.ChangeLeave {
+			hasLeft[change.Record.ID] = true
+			continue
+		}
+		delete(hasLeft, change.Record.ID)
+		if index, isFound := c.findMember(change.Record.ID); isFound {
+			c.Members[index] = change.Record
+		} else {
+			c.Members = slices.Insert(c.Members, index, change.Record)
+		}
+	}
+	if len(hasLeft) > 0 {
+		c.Members = slices.DeleteFunc(c.Members, func(record Record) bool { return hasLeft[record.ID] })
 	}
 }

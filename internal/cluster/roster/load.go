@@ -2,7 +2,6 @@ package roster
 
 import (
 	"slices"
-	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
@@ -86,7 +85,7 @@ func decodeInSteps[T any](l *loader, entries []store.Entry, next func([]T)) {
 		case err != nil:
 			l.done(Copy{}, err)
 		case len(step) == decodeStepSize:
-			l.loop.RunAfter(time.Microsecond, runStep)
+			l.loop.RunAfter(eventloop.StepDelay, runStep)
 		default:
 			next(records)
 		}

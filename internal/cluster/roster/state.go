@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/curvato/steadycall/internal/cluster/sorted"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -21,22 +22,21 @@ type State struct {
 	log      []Change
 }
 
-func newState(room Copy) *State {
+// buildState passes the State of room to done. A large one takes several steps of loop.
+func buildState(loop *eventloop.Loop, room Copy, done func(*State)) {
 	state := &State{
 		version:    room.Header.Version,
 		identities: map[string]protocol.MemberID{},
 		requests:   map[requestKey]protocol.MemberID{},
 		log:        slices.Clip(room.Log),
 	}
-	for index := range room.Log {
-		if change := &room.Log[index]; change.Kind == protocol.ChangeLeave {
+	eventloop.VisitInSteps(loop, room.Log, func(change Change) {
+		if change.Kind == protocol.ChangeLeave {
 			state.requests[getRequestKey(&change.Record)] = change.Record.ID
 		}
-	}
-	for _, record := range room.Members {
-		state.putMember(record)
-	}
-	return state
+	}, func() {
+		eventloop.VisitInSteps(loop, room.Members, state.putMember, func() { done(state) })
+	})
 }
 
 // GetVersion returns the version of the latest change.

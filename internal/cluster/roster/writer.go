@@ -48,7 +48,7 @@ type Writer struct {
 	waiters              []waiter
 	batchCount           uint64
 	inFlight             *batch
-	timer                *eventloop.Timer
+	timer, waiterTimer   *eventloop.Timer
 	isClosed             bool
 	// logClockOffset is how far Header.LogTime is ahead of the loop's clock.
 	logClockOffset time.Duration
@@ -65,18 +65,23 @@ type waiter struct {
 	callback            func()
 }
 
-func newWriter(loop *eventloop.Loop, target store.Store, stored Copy) *Writer {
+// buildWriter passes the Writer of stored to done. A large one takes several steps of loop.
+func buildWriter(loop *eventloop.Loop, target store.Store, stored Copy, done func(*Writer)) {
 	writer := &Writer{
-		Staged: newState(stored), Committed: newState(stored), Clock: storeclock.NewReader(loop, target),
-		loop: loop, store: target, header: stored.Header, stagedHeader: stored.Header,
+		Clock: storeclock.NewReader(loop, target), loop: loop, store: target, header: stored.Header, stagedHeader: stored.Header,
 		logClockOffset: stored.Header.LogTime.Sub(loop.Now()), removals: stored.Removals, attempts: newAttemptKeys(stored),
 	}
 	// A header of an earlier format lacks this field.
 	for _, removal := range stored.Removals {
 		writer.stagedHeader.RemovalExpiry = max(writer.stagedHeader.RemovalExpiry, removal.Expiry)
 	}
-	writer.timer = loop.NewTimer(writer.executeBatch)
-	return writer
+	writer.timer, writer.waiterTimer = loop.NewTimer(writer.executeBatch), loop.NewTimer(writer.runWaiters)
+	buildState(loop, stored, func(staged *State) {
+		buildState(loop, stored, func(committed *State) {
+			writer.Staged, writer.Committed = staged, committed
+			done(writer)
+		})
+	})
 }
 
 // StageJoin adds record under a new ID, which it returns. It replaces a member with the same identity.
@@ -240,10 +245,19 @@ func (w *Writer) commitBatch() {
 	if w.HandleWrite != nil {
 		w.HandleWrite()
 	}
-	for !w.isClosed && len(w.waiters) > 0 && w.hasCommitted(w.waiters[0]) {
+	w.runWaiters()
+	w.scheduleBatch()
+}
+
+// runWaiters runs a step of those that are due. Every member of a room may have one.
+func (w *Writer) runWaiters() {
+	for count := 0; !w.isClosed && len(w.waiters) > 0 && w.hasCommitted(w.waiters[0]); count++ {
+		if count == eventloop.StepSize {
+			w.waiterTimer.SetAfter(eventloop.StepDelay)
+			return
+		}
 		callback := w.waiters[0].callback
 		w.waiters = w.waiters[1:]
 		callback()
 	}
-	w.scheduleBatch()
 }

@@ -54,6 +54,14 @@ func deleteElement[T any](elements []T, index int) []T {
 	return elements[1:]
 }
 
+// TakeFirst removes up to maxCount of the lowest keys, and returns their values.
+func (m *Map[K, V]) TakeFirst(maxCount int) []V {
+	count := min(maxCount, len(m.keys))
+	taken := m.values[:count:count]
+	m.keys, m.values = m.keys[count:], m.values[count:]
+	return taken
+}
+
 // DeleteFunc removes the keys whose values satisfy isSelected.
 func (m *Map[K, V]) DeleteFunc(isSelected func(V) bool) {
 	keptCount := 0
@@ -74,6 +82,9 @@ func (m *Map[K, V]) CountKeysUpTo(key K) int {
 	}
 	return index
 }
+
+// IterateKeys yields the keys in order. The Map must not be modified meanwhile.
+func (m *Map[K, V]) IterateKeys() iter.Seq[K] { return slices.Values(m.keys) }
 
 // IterateValues yields the values in key order, without a copy. The Map must not be modified meanwhile.
 func (m *Map[K, V]) IterateValues() iter.Seq[V] { return slices.Values(m.values) }

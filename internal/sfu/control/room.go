@@ -82,10 +82,12 @@ func (n *Node) openClaimedRoom(previous roster.Header, grant roster.Grant, write
 		r.isRecovered = true
 		r.announceOwnership()
 	}
-	r.installWriter(previous, writer)
-	if previous.MemberCount > 0 {
-		r.media.AwaitSenders()
-	}
+	r.roster.ReconcileMembers(writer, func() {
+		r.installWriter(previous, writer)
+		if previous.MemberCount > 0 {
+			r.media.AwaitSenders()
+		}
+	})
 	return r
 }
 

@@ -99,7 +99,7 @@ func (r *ownedRoom) claimHeader() {
 				if err != nil {
 					retry(err)
 				} else if !r.isClosed {
-					r.installWriter(header, writer)
+					r.roster.ReconcileMembers(writer, func() { r.installWriter(header, writer) })
 				}
 			})
 		}

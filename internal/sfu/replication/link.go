@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/liveness"
@@ -154,8 +155,6 @@ func (l *Link) SendChanges() {
 	message, move := g.source.NewMessage(), g.source.GetMove()
 	message.Standby, message.Sequence, message.IsSnapshot = l.Grant, l.sequence, l.needsSnapshot
 	message.IsFirstRetiring = len(g.standbys) > 1 && g.standbys[0].IsRetiring()
-	message.IsHandover = move.Target == l
-	message.IsHandoverOptional = message.IsHandover && move.IsOptional
 	for _, other := range g.standbys {
 		if other != l && !other.HasFailed() && !other.IsDropped() {
 			message.OtherStandby = new(other.Standby)
@@ -167,17 +166,22 @@ func (l *Link) SendChanges() {
 			l.changedIDs.Put(member.Record.ID, member.Record.ID)
 		}
 	}
-	if message.IsSnapshot || message.IsHandover || !message.IsSecond() || g.loop.Now() >= l.changeDueTime {
+	if message.IsSnapshot || move.Target == l || !message.IsSecond() || g.loop.Now() >= l.changeDueTime {
 		l.takeChanges(message)
 	}
+	message.IsHandover = move.Target == l && !message.IsPartial
+	message.IsHandoverOptional = message.IsHandover && move.IsOptional
 	l.takeRosterDelta(message)
-	message.IsAckOptional = l.ackedSequence >= l.snapshotSequence && len(l.waiters) == 0 &&
-		l.ackedVersion >= message.RosterVersion
+	message.IsAckOptional = message.IsPartial ||
+		l.ackedSequence >= l.snapshotSequence && len(l.waiters) == 0 && l.ackedVersion >= message.RosterVersion
 	l.sendMessage(message)
 }
 
+// takeChanges adds one step of changedIDs to message, and schedules the next. A standby acknowledges only the last.
 func (l *Link) takeChanges(message *wire.Replication) {
-	for id := range l.changedIDs.IterateValues() {
+	ids := l.changedIDs.TakeFirst(eventloop.StepSize)
+	message.Members = slices.Grow(message.Members, len(ids))
+	for _, id := range ids {
 		if member := l.group.source.GetMember(id); member != nil {
 			message.Members = append(message.Members, *member)
 		} else {
@@ -185,8 +189,11 @@ func (l *Link) takeChanges(message *wire.Replication) {
 			delete(l.paths, id)
 		}
 	}
-	l.changedIDs = sorted.Map[protocol.MemberID, protocol.MemberID]{}
 	l.changeDueTime = l.group.loop.Now().Add(secondStandbyInterval)
+	if message.IsPartial = l.changedIDs.GetCount() > 0; message.IsPartial {
+		l.changeDueTime = 0
+		l.timer.SetAfter(eventloop.StepDelay)
+	}
 }
 
 // takeRosterDelta sets message.Roster to the committed state that the standby has not been sent.

@@ -38,6 +38,8 @@ type Replica struct {
 	members     sorted.Map[protocol.MemberID, *wire.MemberState]
 	// checkedPaths holds the clients that this node can reach.
 	checkedPaths sorted.Map[protocol.MemberID, *wire.StandbyPath]
+	// unlistedIDs holds the members from before the latest snapshot that its parts have not listed yet.
+	unlistedIDs sorted.Map[protocol.MemberID, protocol.MemberID]
 }
 
 // NewReplica returns an empty Replica for the grant with key. sendCommand reaches its worker, and sendPath its owner.
@@ -70,24 +72,32 @@ func (r *Replica) CanApply(message *wire.Replication) bool {
 
 // Apply takes a message for which CanApply holds.
 func (r *Replica) Apply(message *wire.Replication, now eventloop.Time) {
-	ownerVersion := message.RosterVersion
-	if ownerVersion < r.status.RosterVersion {
+	ownerVersion, version := message.RosterVersion, r.status.RosterVersion
+	if ownerVersion < version {
 		message = r.keepOwnRoster(message)
+	} else if !message.IsPartial {
+		version = ownerVersion
 	}
 	r.status = OwnerStatus{
-		Sequence: message.Sequence, RosterVersion: message.RosterVersion, LastSerial: message.LastSerial,
+		Sequence: message.Sequence, RosterVersion: version, LastSerial: message.LastSerial,
 		OtherStandby: message.OtherStandby, IsSecond: message.IsSecond(), IsFirstRetiring: message.IsFirstRetiring,
 		IsDraining: message.IsDraining, ReservedCount: message.ReservedCount, Data: message.Data,
 		HintLifetime: message.HintLifetime, ReceiveTime: now,
 	}
 	if message.IsSnapshot {
-		r.resetToSnapshot(message, ownerVersion)
+		for id := range r.members.IterateKeys() {
+			r.unlistedIDs.Put(id, id)
+		}
 	}
 	for _, id := range message.RemovedIDs {
 		r.removeMember(id)
 	}
 	for _, state := range message.Members {
+		r.markListed(state.Record.ID)
 		r.putMember(state, now.Sub(eventloop.Time(message.SendTime)))
+	}
+	if !message.IsPartial {
+		r.removeUnlisted(ownerVersion)
 	}
 }
 
@@ -95,7 +105,7 @@ func (r *Replica) Apply(message *wire.Replication, now eventloop.Time) {
 // standby that has taken over and not claimed, and would undo the restrictions that this replica has acknowledged.
 func (r *Replica) keepOwnRoster(message *wire.Replication) *wire.Replication {
 	merged := *message
-	merged.RosterVersion, merged.Members = r.status.RosterVersion, nil
+	merged.Members = nil
 	for _, state := range message.Members {
 		if own := r.members.Get(state.Record.ID); own != nil {
 			state.Record = own.Record
@@ -105,19 +115,22 @@ func (r *Replica) keepOwnRoster(message *wire.Replication) *wire.Replication {
 	return &merged
 }
 
-// resetToSnapshot removes the members that the owner, whose roster has ownerVersion, no longer has.
-func (r *Replica) resetToSnapshot(message *wire.Replication, ownerVersion uint64) {
-	isListed := make(map[protocol.MemberID]bool, len(message.Members))
-	for index := range message.Members {
-		isListed[message.Members[index].Record.ID] = true
-	}
-	for _, state := range r.members.ListValues() {
-		if !isListed[state.Record.ID] && uint64(state.Record.ID) <= ownerVersion {
-			r.removeMember(state.Record.ID)
+// markListed repeats the path of a member in a snapshot, whose owner may not know it.
+func (r *Replica) markListed(id protocol.MemberID) {
+	if r.unlistedIDs.Get(id) != 0 {
+		r.unlistedIDs.Delete(id)
+		if path := r.checkedPaths.Get(id); path != nil {
+			r.sendPath(path)
 		}
 	}
-	for _, path := range r.checkedPaths.ListValues() {
-		r.sendPath(path)
+}
+
+// removeUnlisted ends a snapshot. It removes the members that the owner, whose roster has ownerVersion, no longer has.
+func (r *Replica) removeUnlisted(ownerVersion uint64) {
+	for _, id := range r.unlistedIDs.TakeFirst(r.unlistedIDs.GetCount()) {
+		if uint64(id) <= ownerVersion {
+			r.removeMember(id)
+		}
 	}
 }
 

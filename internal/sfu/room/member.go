@@ -65,6 +65,15 @@ func (r *Room) addMember(id protocol.MemberID) *Member {
 	return m
 }
 
+// visitMembers calls visit for each present member that still exists at its step.
+func (r *Room) visitMembers(visit func(*Member)) {
+	eventloop.VisitInSteps(r.loop, r.members.ListValues(), func(m *Member) {
+		if !r.isClosed && r.members.Get(m.state.Record.ID) == m {
+			visit(m)
+		}
+	}, nil)
+}
+
 // InheritMember adds a member from the replica of a room that has been taken over.
 func (r *Room) InheritMember(state *wire.MemberState) {
 	m := r.addMember(state.Record.ID)

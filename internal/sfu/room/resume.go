@@ -181,8 +181,8 @@ func (r *Room) hasUncommittedResumes() bool {
 
 // loadAttempts follows the claim. It checks the provisional attachment against the stored attempts, which the
 // replica may have lacked.
-func (m *Member) loadAttempts() {
-	writer, replicated := m.room.writer, m.state
+func (m *Member) loadAttempts(writer *roster.Writer) {
+	replicated := m.state
 	stored := writer.GetAttempts(m.state.Record.ID)
 	m.state.Attempt, m.state.MinTokenAttempt = stored.Latest, max(stored.MinToken, replicated.MinTokenAttempt)
 	if stored.MinToken <= replicated.MinTokenAttempt {
@@ -236,9 +236,11 @@ func (r *Room) voidEarlierTokens(applied *wire.Applied) {
 	}
 	m.state.MinTokenAttempt = applied.TokenAttempt
 	m.MarkChanged(true)
-	if r.writer != nil {
-		r.writer.StageAttempts(roster.Attempts{MemberID: applied.MemberID, MinToken: applied.TokenAttempt})
-	}
+	r.runAfterLoad(func() {
+		if r.members.Get(applied.MemberID) == m {
+			r.writer.StageAttempts(roster.Attempts{MemberID: applied.MemberID, MinToken: applied.TokenAttempt})
+		}
+	})
 }
 
 // HandleApplied takes a client's acknowledgement of its Joined, mute or leave. The member may have

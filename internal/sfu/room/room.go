@@ -79,8 +79,10 @@ type Room struct {
 	holders Holders
 	// writer is nil from a takeover until its claim commits. Meanwhile members
 	// and rosterVersion are those that were replicated, and roster requests wait in deferred.
-	writer        *roster.Writer
-	deferred      []func()
+	writer   *roster.Writer
+	deferred []func()
+	// backlog holds those that RunDeferred has released, until their step.
+	backlog       []func()
 	members       sorted.Map[protocol.MemberID, *Member]
 	rosterVersion uint64
 	// loadedVersion is the roster version at this node's claim.
@@ -158,9 +160,7 @@ func (r *Room) RunTick() {
 	now := r.loop.Now()
 	maps.DeleteFunc(r.rateLimiters, func(_ string, limiter wire.RateLimiter) bool { return limiter.IsFull(now) })
 	r.runDataTick()
-	for _, member := range r.members.ListValues() {
-		member.runTick()
-	}
+	r.visitMembers((*Member).runTick)
 	r.encodedRoster = encodedRoster{}
 	r.dropClosedResumes()
 	r.service.resumeQueue.enqueue(r)

@@ -105,8 +105,10 @@ func newOwner(target memstore.Client, epoch profile.Epoch) *testOwner {
 func (o *testOwner) claimRoom(epoch profile.Epoch) {
 	roster.ReadHeader(o.store, "room", func(header roster.Header, _ error) {
 		roster.Claim(o.store.Loop, o.store, header, newGrant(epoch), func(writer *roster.Writer, _ error) {
-			o.SetWriter(writer)
-			o.LoadRoster(header)
+			o.ReconcileMembers(writer, func() {
+				o.SetWriter(writer)
+				o.LoadRoster(header)
+			})
 		})
 	})
 	o.store.Loop.RunFor(time.Second)

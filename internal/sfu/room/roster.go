@@ -5,16 +5,33 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/gatewaylink"
 	"github.com/curvato/steadycall/internal/sfu/outbox"
 	"github.com/curvato/steadycall/protocol"
 )
 
-// SetWriter takes the writer of a committed claim. The caller then calls LoadRoster.
+// ReconcileMembers brings the members up to the roster of a committed claim, and then calls done unless the room has
+// closed. A large roster takes several steps, during which the room works as without a writer.
+func (r *Room) ReconcileMembers(writer *roster.Writer, done func()) {
+	r.loadedVersion = writer.Committed.GetVersion()
+	eventloop.VisitInSteps(r.loop, writer.Committed.ListRecords(), func(record *roster.Record) {
+		if !r.isClosed {
+			r.putMember(record)
+			r.members.Get(record.ID).loadAttempts(writer)
+		}
+	}, func() {
+		if !r.isClosed {
+			done()
+		}
+	})
+}
+
+// SetWriter takes the writer after ReconcileMembers. The caller then calls LoadRoster.
 func (r *Room) SetWriter(writer *roster.Writer) {
-	config, version := &r.service.config, writer.Committed.GetVersion()
+	config := &r.service.config
 	writer.Clock, writer.HandleCommit = config.Clock, r.handleCommit
-	r.writer, r.rosterVersion, r.loadedVersion = writer, version, version
+	r.writer, r.rosterVersion = writer, r.loadedVersion
 	r.outbox.Open(outbox.Config{
 		Loop: r.loop, Logger: r.logger, Room: r.name, GetRunningTime: config.GetRunningTime,
 		GetGeneration: func() string { return config.GetGeneration().ID },
@@ -23,13 +40,9 @@ func (r *Room) SetWriter(writer *roster.Writer) {
 	r.loadEnforcement()
 }
 
-// LoadRoster reconciles the room with its committed roster, and runs what waited for that.
+// LoadRoster removes the members that the committed roster lacks, and runs what waited for that roster.
 // previous is the header before the claim.
 func (r *Room) LoadRoster(previous roster.Header) {
-	for _, record := range r.writer.Committed.ListRecords() {
-		r.putMember(record)
-		r.members.Get(record.ID).loadAttempts()
-	}
 	r.openDataLog(previous)
 	for _, member := range r.members.ListValues() {
 		member.sendMissingChanges()
@@ -43,23 +56,41 @@ func (r *Room) LoadRoster(previous roster.Header) {
 	r.holders.CheckStandbys()
 }
 
-// runAfterLoad calls callback once the roster can be written.
+// runAfterLoad calls callback once the roster can be written, and after the callbacks of earlier calls.
 func (r *Room) runAfterLoad(callback func()) {
-	if r.writer == nil {
-		// The end of a move also runs the deferred callbacks, and may precede the claim.
-		r.deferred = append(r.deferred, func() { r.runAfterLoad(callback) })
-		return
+	switch {
+	case r.writer == nil:
+		r.deferred = append(r.deferred, callback)
+	case len(r.backlog) > 0:
+		r.backlog = append(r.backlog, callback)
+	default:
+		callback()
 	}
-	callback()
 }
 
 // RunDeferred repeats the requests that have waited for the claim, or for Host.IsDeferringJoins.
 func (r *Room) RunDeferred() {
-	deferred := r.deferred
-	r.deferred = nil
-	for _, callback := range deferred {
-		callback()
+	// The end of a move may precede the claim.
+	if r.writer == nil {
+		return
 	}
+	isRunning := len(r.backlog) > 0
+	r.backlog, r.deferred = append(r.backlog, r.deferred...), nil
+	if !isRunning {
+		r.runBacklog()
+	}
+}
+
+func (r *Room) runBacklog() {
+	for count := 0; len(r.backlog) > 0 && !r.isClosed; count++ {
+		if count == eventloop.StepSize {
+			r.loop.RunAfter(eventloop.StepDelay, r.runBacklog)
+			return
+		}
+		r.backlog[0]()
+		r.backlog = r.backlog[1:]
+	}
+	r.backlog = nil
 }
 
 func (r *Room) handleCommit(changes []roster.Change) {

@@ -136,11 +136,8 @@ func (s *Section) GetSessionMember(key mediaplane.SessionKey) *Member {
 
 // AddStandbysToSessions queues the ICE restart of each session that lacks a standby.
 func (s *Section) AddStandbysToSessions() {
-	for _, member := range s.members.ListValues() {
-		if member.getSession() != nil {
-			member.getSession().AddStandbys()
-		}
-	}
+	// A member that has left meanwhile has no session, and neither has one of a closed Section.
+	eventloop.VisitInSteps(s.loop, s.members.ListValues(), (*Member).RunTick, nil)
 }
 
 // HandleStandbyPath takes the report of the standby with link on one client.

@@ -48,6 +48,8 @@ type Client struct {
 	SendsFirstPending bool
 	// OmitsApplied makes it a client that predates protocol.Applied.
 	OmitsApplied bool
+	// IgnoresRoster is that of its Socket. It makes a large room with media affordable.
+	IgnoresRoster bool
 
 	MemberID      protocol.MemberID
 	ResumeToken   string
@@ -221,13 +223,14 @@ func (c *Client) connect() {
 	c.gatewayIndex++
 	c.Join.Attempt++
 	c.socket, c.isAttached, c.heardTime = c.cluster.Dial(c.GetGateway()), false, c.cluster.Loop.Now()
-	c.socket.handle, c.socket.BytesPerSecond = c.handleMessage, c.BytesPerSecond
+	c.socket.handle, c.socket.BytesPerSecond, c.socket.IgnoresRoster = c.handleMessage, c.BytesPerSecond, c.IgnoresRoster
 	if c.ResumeToken == "" {
 		c.socket.Send(protocol.ClientMessage{Join: &c.Join})
 		return
 	}
 	c.socket.Send(protocol.ClientMessage{Resume: &protocol.Resume{
 		ResumeToken: c.ResumeToken, Attempt: c.Join.Attempt, RosterVersion: c.RosterVersion, SessionID: c.offer.SessionID, DataIndex: c.dataIndex,
+		AcceptsBeacon: c.Join.AcceptsBeacon,
 		IsMediaSilent: c.SilenceTimeout > 0 && c.epoch != 0 && c.cluster.Loop.Now().Sub(c.mediaTime) > c.SilenceTimeout,
 	}})
 }
@@ -355,12 +358,18 @@ func (c *Client) handleOffer(offer *protocol.Offer) {
 	}
 	if offer.SessionID == c.offer.SessionID && offer.Generation > c.offer.Generation {
 		parsed, err := sdp.ParseOffer(offer.SDP)
+		if offer.IsFragment {
+			parsed.Transport, err = sdp.ParseCredentials(offer.SDP)
+		}
 		if err != nil {
 			c.cluster.t.Fatal(err)
 		}
 		c.offer, c.cluster.clientsByUsername[parsed.Username] = *offer, c
 		transport := sdp.Transport{Username: fmt.Sprintf("client%d", offer.Generation), Password: parsed.Password, Fingerprint: fingerprint}
-		c.answer = &protocol.Answer{SessionID: offer.SessionID, Generation: offer.Generation, SDP: sdp.BuildAnswer(sdp.Answer{Transport: transport}, parsed.VideoSlots)}
+		c.answer = &protocol.Answer{SessionID: offer.SessionID, Generation: offer.Generation, SDP: sdp.BuildFragment(transport, nil)}
+		if !offer.IsFragment {
+			c.answer.SDP = sdp.BuildAnswer(sdp.Answer{Transport: transport}, parsed.VideoSlots)
+		}
 	}
 	c.Send(protocol.ClientMessage{Answer: c.answer})
 }

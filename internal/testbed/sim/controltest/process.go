@@ -74,6 +74,8 @@ type instance struct {
 	busyEndTime eventloop.Time
 	// acceptDebtTime is when the inbound handshakes so far are paid off.
 	acceptDebtTime eventloop.Time
+	// workerTime is the real time that the model of the workers has taken in the callback that is observed.
+	workerTime time.Duration
 }
 
 // input is a posted function. An urgent one overtakes a backlog, as with eventloop.Runner.
@@ -226,7 +228,8 @@ func (i *instance) runInputs() {
 
 func (i *instance) runObserved(callback func()) {
 	if observe := i.process.cluster.ObserveCallback; observe != nil {
-		defer func(startTime time.Time) { observe(i.process, time.Since(startTime)) }(time.Now())
+		i.workerTime = 0
+		defer func(startTime time.Time) { observe(i.process, time.Since(startTime)-i.workerTime) }(time.Now())
 	}
 	callback()
 }

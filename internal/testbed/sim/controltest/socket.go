@@ -1,7 +1,9 @@
 package controltest
 
 import (
+	"bytes"
 	"encoding/json"
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/gateway"
@@ -25,6 +27,8 @@ type Socket struct {
 	BytesPerSecond int
 	// IsDiscarding drops the gateway's messages without decoding them, which makes a large room affordable.
 	IsDiscarding bool
+	// IgnoresRoster drops only the roster changes, and the members of a Joined.
+	IgnoresRoster bool
 
 	cluster    *Cluster
 	instance   *instance
@@ -81,8 +85,13 @@ type gatewaySocket struct{ client *Socket }
 
 func (g gatewaySocket) Send(text []byte) {
 	s := g.client
-	if s.IsDiscarding {
+	if s.IsDiscarding || s.IgnoresRoster && bytes.HasPrefix(text, []byte(`{"roster":`)) {
 		return
+	}
+	if s.IgnoresRoster && bytes.HasPrefix(text, []byte(`{"joined":`)) {
+		if joined, _, hasMembers := bytes.Cut(text, []byte(`,"members":`)); hasMembers {
+			text = slices.Concat(joined, []byte(`,"members":[]}}`))
+		}
 	}
 	s.cluster.Loop.RunAfter(s.queueBytes(len(text))+clientLatency, func() {
 		if s.IsClosed {

@@ -78,7 +78,11 @@ func newWorkers(i *instance, count int) *Workers {
 		instance: i, opened: map[partitionKey]bool{},
 		totals: make([]mediaplane.ProbeReply, count), EgressLimits: make([]bwe.Bitrate, count),
 	}
-	i.loop.RunEvery(mediaRoundTrip, w.runChecks)
+	i.loop.RunEvery(mediaRoundTrip, func() {
+		startTime := time.Now()
+		w.runChecks()
+		i.workerTime += time.Since(startTime)
+	})
 	return w
 }
 
