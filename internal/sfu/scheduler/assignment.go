@@ -27,6 +27,8 @@ type assignedRoom struct {
 	partitionsByMember map[protocol.MemberID]*partition
 	// expectedCount is the size that a new room is expected to reach, or 0.
 	expectedCount int
+	// sections is nil unless the room spans nodes.
+	sections *mediaplane.SetSections
 }
 
 // partition is the sessions of a room on one worker.
@@ -67,6 +69,11 @@ func (p *Pool) SendCommand(command mediaplane.Command) {
 		p.updateRoom(command.Room, func(t *assignedRoom) { t.isStandby = false })
 		p.sendToPartitions(command.Room, command)
 	case mediaplane.SetProof:
+		p.sendToPartitions(command.Room, command)
+	case mediaplane.SetSections:
+		if t := p.findRoom(command.Room); t != nil {
+			t.sections = &command
+		}
 		p.sendToPartitions(command.Room, command)
 	case mediaplane.StopVideo:
 		p.sendToPartitions(command.Room, command)
@@ -209,6 +216,9 @@ func (p *Pool) addPartition(t *assignedRoom, workerIndex int) {
 	p.config.Workers.Send(workerIndex, mediaplane.OpenRoom{Room: t.key, IsStandby: t.isStandby})
 	if len(t.partitions) > 1 {
 		p.sendToPartitions(t.key, mediaplane.SpreadRoom{Room: t.key, WorkerIndexes: t.listWorkers()})
+	}
+	if t.sections != nil {
+		p.config.Workers.Send(workerIndex, *t.sections)
 	}
 }
 
