@@ -85,8 +85,7 @@ type heartbeat struct {
 func New(loop *eventloop.Loop, network wire.Network, handleTick func()) *Monitor {
 	monitor := &Monitor{loop: loop, network: network, handleTick: handleTick, nextTick: loop.Now().Add(TickInterval)}
 	monitor.exits = map[string]announcedExit{}
-	monitor.Responder.tickTime.Store(int64(monitor.nextTick))
-	monitor.Responder.RecordProbeEnd()
+	monitor.Responder.setTickTime(monitor.nextTick)
 	monitor.timer = loop.RunAfter(TickInterval, monitor.runTick)
 	return monitor
 }
@@ -126,9 +125,7 @@ func (m *Monitor) HandleReply(address string, reply *wire.HeartbeatReply) {
 	if peer == nil {
 		return
 	}
-	if delay := peer.GetDelay(); delay >= slowDelay && delay < backoffDelay && !peer.IsClosed {
-		peer.slowUntil = m.loop.Now().Add(slowMemory)
-	}
+	peer.recordDelay()
 	peer.measureRoundTrip(reply)
 	peer.Incarnation, peer.Load, peer.AnsweredTime, peer.IsClosed = reply.Incarnation, reply.Load, reply.SendTime, false
 	peer.removeAnswered(reply.SendTime)
@@ -141,10 +138,16 @@ func (m *Monitor) HandleInterimReply(address string, reply *wire.InterimReply) {
 	if peer == nil || peer.IsClosed {
 		return
 	}
-	if max(peer.GetDelay(), time.Duration(reply.LagMillis)*time.Millisecond) >= slowDelay {
-		peer.slowUntil = m.loop.Now().Add(slowMemory)
-	}
+	peer.recordDelay()
+	// The node's own report waits behind its backlog.
+	peer.Load.IsStalling = peer.Load.IsStalling || time.Duration(reply.LagMillis)*time.Millisecond > stallThreshold
 	peer.removeAnswered(reply.SendTime)
+}
+
+func (p *Peer) recordDelay() {
+	if delay := p.GetDelay(); delay >= slowDelay && delay < backoffDelay && !p.IsClosed {
+		p.slowUntil = p.monitor.loop.Now().Add(slowMemory)
+	}
 }
 
 func (p *Peer) removeAnswered(sendTime eventloop.Time) {
@@ -170,7 +173,7 @@ func (m *Monitor) runTick() {
 	// On a grid, the heartbeats of a node's peers arrive together and share a wake-up.
 	m.nextTick = now.Add(TickInterval / 2).RoundUp(TickInterval)
 	m.timer.SetAt(m.nextTick)
-	m.Responder.tickTime.Store(int64(m.nextTick))
+	m.Responder.setTickTime(m.nextTick)
 	for _, peer := range m.peers.ListValues() {
 		interval := peer.Interval
 		if peer.GetDelay() > backoffDelay {

@@ -51,12 +51,12 @@ func (m *Monitor) recordLateness(lateness time.Duration) {
 		m.lastStallTime, m.streakCount = now, m.streakCount+1
 	}
 	m.shortStalls = slices.DeleteFunc(m.shortStalls, func(s stall) bool { return now.Sub(s.endTime) > shortStallMemory })
-	m.RecordStall(lateness)
+	m.RecordLag(lateness)
 }
 
-// RecordStall notes that a thread on which heartbeat replies depend has just been kept from running for duration.
-func (m *Monitor) RecordStall(duration time.Duration) {
-	if duration >= minShortStall && duration <= maxShortStall {
+// RecordLag notes that a loop has just been behind by lag. Only the part without interim replies is a stall.
+func (m *Monitor) RecordLag(lag time.Duration) {
+	if duration := m.Responder.takeStall(m.loop.Now(), lag); duration >= minShortStall && duration <= maxShortStall {
 		m.shortStalls = append(m.shortStalls, stall{m.loop.Now(), duration})
 	}
 }

@@ -47,6 +47,10 @@ func (u *Uplink) AppendReports(compound []byte, now eventloop.Time) []byte {
 			}
 		}
 	}
+	// Most losses are then overflows of the node's own socket, and their retransmissions would sustain the backlog.
+	if u.engine.Load.GetBacklog() > overflowDelay {
+		return u.steering.appendLimit(compound)
+	}
 	if client.TickCount%probeRequestTicks == 0 {
 		compound = u.appendTailRequests(u.appendProbeRequest(compound, now), now)
 	}

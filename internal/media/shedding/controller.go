@@ -27,6 +27,14 @@ const (
 	maxUnpausedLevel = 5
 	pauseDelay       = 3 * time.Second
 	pauseRateShare   = 0.15
+	maxLevel         = float64(len(steps) - 1)
+	// A backlog drains if an interval takes it below drainingRatio of its length.
+	drainingRatio = 0.8
+	// One that does not drain threatens audio, so the level follows it at once: in proportion up to maxUnpausedLevel at
+	// unpausedBacklog, and then a step for each interval over pauseBacklog. Lower values take more video in a garbage
+	// collection, and higher ones let the socket overflow.
+	unpausedBacklog = 60 * time.Millisecond
+	pauseBacklog    = 100 * time.Millisecond
 )
 
 // Takeovers and bursts of joins add load faster than any measurement can follow, so their cost is predicted.
@@ -34,6 +42,9 @@ const (
 	// nominalSessionCost is the utilization of one session, on a loop with too few of them to measure it.
 	nominalSessionCost = 0.002
 	minMeasuredCount   = 100
+	// A loop with a fraction of a core measures it from minBusyCount sessions that cause minMeasuredUtilization.
+	minBusyCount           = 10
+	minMeasuredUtilization = 0.3
 	// Each further utilization of 1 above takeoverUtilization adds takeoverGain steps. The
 	// gap to highUtilization is for the keyframes. Lower values risk audio, and higher ones cost a few seconds of quality.
 	takeoverUtilization = 0.6
@@ -53,6 +64,8 @@ type Controller struct {
 	utilization  float64
 	// standingDelay is the least time that a packet of this interval waited for the loop, or -1 before the first.
 	standingDelay, previousDelay time.Duration
+	// backlog is the lesser of the two, as of the latest whole interval.
+	backlog time.Duration
 	// measuredCount is SessionCount, smoothed as utilization is.
 	SessionCount  int
 	measuredCount float64
@@ -70,6 +83,9 @@ func (c *Controller) Enable(readBusyTime func() time.Duration) { c.readBusyTime 
 // HasBacklog reports whether packets wait for the loop.
 func (c *Controller) HasBacklog() bool { return c.backlogTime > 0 }
 
+// GetBacklog returns the least time that a packet has waited for the loop in the last two intervals.
+func (c *Controller) GetBacklog() time.Duration { return c.backlog }
+
 // UpdateLevel returns the shedding level: 0 at full quality, and 8 with audio only.
 func (c *Controller) UpdateLevel(now eventloop.Time) float64 {
 	elapsed := now.Sub(c.sampleTime)
@@ -86,14 +102,15 @@ func (c *Controller) UpdateLevel(now eventloop.Time) float64 {
 	if c.backlogTime += step; c.standingDelay <= maxStandingDelay {
 		c.backlogTime = 0
 	}
+	c.backlog = max(0, min(c.standingDelay, c.previousDelay))
 	if c.level < maxUnpausedLevel {
 		c.belowPauseTime = now
 	}
-	maxLevel := float64(len(steps) - 1)
+	limit := maxLevel
 	if now.Sub(c.belowPauseTime) < pauseDelay {
-		maxLevel = maxUnpausedLevel
+		limit = max(maxUnpausedLevel, c.level)
 	}
-	c.level = min(max(c.level+c.getRate()*step.Seconds(), 0), maxLevel)
+	c.level = max(min(c.level+c.getRate()*step.Seconds(), limit), c.getMinLevel())
 	c.previousDelay = c.standingDelay
 	// The prediction fades as the smoothed utilization takes the new sessions in.
 	c.pendingUtilization *= 1 - smoothing
@@ -102,12 +119,27 @@ func (c *Controller) UpdateLevel(now eventloop.Time) float64 {
 	return c.level
 }
 
+func (c *Controller) isBacklogDraining() bool {
+	return float64(c.standingDelay) <= drainingRatio*float64(c.previousDelay)
+}
+
+// getMinLevel returns the level that the backlog requires.
+func (c *Controller) getMinLevel() float64 {
+	switch {
+	case c.backlog <= maxStandingDelay || c.isBacklogDraining():
+		return 0
+	case c.backlog > pauseBacklog && c.level >= maxUnpausedLevel:
+		return min(c.level+1, maxLevel)
+	default:
+		return maxUnpausedLevel * min(1, float64(c.backlog)/float64(unpausedBacklog))
+	}
+}
+
 // getRate returns the change of the level, in steps a second.
 func (c *Controller) getRate() float64 {
-	const drainingRatio = 0.8
 	var rate float64
 	switch {
-	case c.backlogTime > 0 && float64(c.standingDelay) > drainingRatio*float64(c.previousDelay):
+	case c.backlogTime > 0 && !c.isBacklogDraining():
 		rate = backlogRiseRate * min(float64(c.backlogTime)/float64(backlogRampTime), 1)
 	case c.backlogTime > 0:
 	case c.utilization > highUtilization:
@@ -122,7 +154,7 @@ func (c *Controller) getRate() float64 {
 }
 
 func (c *Controller) getSessionCost() float64 {
-	if c.measuredCount < minMeasuredCount {
+	if c.measuredCount < minMeasuredCount && (c.measuredCount < minBusyCount || c.utilization < minMeasuredUtilization) {
 		return nominalSessionCost
 	}
 	return c.utilization / c.measuredCount

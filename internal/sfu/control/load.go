@@ -16,7 +16,7 @@ func (n *Node) startScheduler() {
 		Loop: n.loop, Workers: n.config.Workers, GetRunningTime: n.monitor.GetRunningTime, Responder: &n.monitor.Responder,
 		MaxParticipants: n.config.MaxParticipants, EgressLimit: n.config.EgressLimit,
 	})
-	n.restarts = scheduler.NewRestartQueue(n.loop, n.config.Workers.GetCount(), (*session.Session).RestartIfNeeded)
+	n.restarts = scheduler.NewRestartQueue(n.workers, (*session.Session).RestartIfNeeded)
 }
 
 func (n *Node) handleSurge() {
@@ -27,7 +27,7 @@ func (n *Node) handleSurge() {
 
 func (n *Node) handleProbeReply(reply mediaplane.ProbeReply) {
 	if result, isComplete := n.workers.HandleProbeReply(reply); isComplete {
-		n.monitor.RecordStall(result.Delay)
+		n.monitor.RecordLag(result.Delay)
 		n.handlePacketCounts(detector.PacketCounts{
 			ReceivedCount: result.ReceivedCount, AcknowledgementCount: result.AcknowledgementCount, SentMediaCount: result.SentMediaCount,
 		})

@@ -29,7 +29,8 @@ func (n *Node) comparePaths() {
 }
 
 func (n *Node) mayLoseMediaToLoad() bool {
-	return n.monitor.IsStalling() || n.isSaturated() || n.workers.GetUsage().CPUDemand > detector.MaxComparedDemand
+	return n.monitor.IsStalling() || n.isSaturated() || n.workers.IsOverloaded() ||
+		n.workers.GetUsage().CPUDemand > detector.MaxComparedDemand
 }
 
 func (n *Node) iterateConnectedClients(yield func(*mediaplane.Replica) bool) {

@@ -85,6 +85,7 @@ type Pool struct {
 	rooms map[string][]*assignedRoom
 	loads []workerLoad
 
+	overload            overloadState
 	usage               Usage
 	egress, activeCount float64
 	// settledCount follows Occupancy.ReservedCount, with the delay after which egress shows a newcomer.
@@ -131,7 +132,7 @@ func (p *Pool) IsHung(timeout time.Duration) bool {
 func (p *Pool) sendProbes() {
 	p.probeSequence++
 	p.probeTime, p.probeRunningTime, p.outstandingCount = p.config.Loop.Now(), p.config.GetRunningTime(), len(p.replies)
-	p.config.Responder.RecordProbe(p.probeTime)
+	p.config.Responder.SetProbeTime(p.probeTime)
 	p.egressDemands = p.egressDemands[:0]
 	for _, reply := range p.replies {
 		p.egressDemands = append(p.egressDemands, reply.EgressDemands...)
@@ -151,7 +152,8 @@ func (p *Pool) HandleProbeReply(reply mediaplane.ProbeReply) (result ProbeResult
 	if p.outstandingCount--; p.outstandingCount > 0 {
 		return result, false
 	}
-	p.config.Responder.RecordProbeEnd()
+	p.config.Responder.SetProbeTime(0)
+	p.updateOverload()
 	result.Delay = p.config.GetRunningTime().Sub(p.probeRunningTime)
 	for _, reply := range p.replies {
 		result.ReceivedCount += reply.PacketsIn

@@ -16,6 +16,7 @@ const (
 
 // RestartQueue paces the ICE restarts of a node, in the order of their requests.
 type RestartQueue[T any] struct {
+	pool       *Pool
 	loop       *eventloop.Loop
 	spacing    time.Duration
 	tryRestart func(T) bool
@@ -25,8 +26,9 @@ type RestartQueue[T any] struct {
 }
 
 // NewRestartQueue returns an empty queue. tryRestart returns false for an item that needs no restart any more.
-func NewRestartQueue[T any](loop *eventloop.Loop, workerCount int, tryRestart func(item T) bool) *RestartQueue[T] {
-	queue := &RestartQueue[T]{loop: loop, tryRestart: tryRestart}
+func NewRestartQueue[T any](pool *Pool, tryRestart func(item T) bool) *RestartQueue[T] {
+	loop, workerCount := pool.config.Loop, pool.config.Workers.GetCount()
+	queue := &RestartQueue[T]{pool: pool, loop: loop, tryRestart: tryRestart}
 	queue.spacing = max(minRestartSpacing, restartSpacing/time.Duration(workerCount))
 	queue.timer = loop.NewTimer(queue.startNext)
 	return queue
@@ -50,7 +52,7 @@ func (q *RestartQueue[T]) startNext() {
 		item := q.items[0]
 		clear(q.items[:1])
 		if hasStarted = q.tryRestart(item); hasStarted {
-			q.nextTime = q.loop.Now().Add(q.spacing)
+			q.nextTime = q.loop.Now().Add(max(q.spacing, q.pool.getOverloadSpacing()))
 		}
 	}
 	if len(q.items) > 0 {

@@ -113,9 +113,9 @@ func TestStartsArePacedOnlyOnABusyPool(t *testing.T) {
 
 func TestRestartsAreSpacedAndSkipObsoleteItems(t *testing.T) {
 	for workerCount, spacing := range map[int]time.Duration{1: 16 * time.Millisecond, 4: 4 * time.Millisecond, 32: 2 * time.Millisecond} {
-		loop := eventloop.New(startTime)
+		pool, _, loop := newPool(workerCount)
 		var delays []time.Duration
-		queue := scheduler.NewRestartQueue(loop, workerCount, func(item string) bool {
+		queue := scheduler.NewRestartQueue(pool, func(item string) bool {
 			delays = append(delays, loop.Now().Sub(startTime))
 			return item != "obsolete"
 		})
@@ -152,6 +152,23 @@ func TestBurstNeedsMoreThanTheBacklogThreshold(t *testing.T) {
 		}
 		if actual := meter.HasBurst(startTime.Add(test.age)); actual != test.expected {
 			t.Errorf("%+v: HasBurst returned %t", test, actual)
+		}
+	}
+}
+
+func TestSessionWorkYieldsToAWorkerWithABacklog(t *testing.T) {
+	const ms = time.Millisecond
+	for backlog, expectedSpacing := range map[time.Duration]time.Duration{5 * ms: 16 * ms, 90 * ms: 90 * ms, time.Minute: 250 * ms} {
+		pool, _, loop := newPool(1)
+		pool.RunIfResponsive("peer", func() {})
+		pool.HandleProbeReply(mediaplane.ProbeReply{Backlog: backlog})
+		var restartTime eventloop.Time
+		queue := scheduler.NewRestartQueue(pool, func(int) bool { restartTime = loop.Now(); return true })
+		queue.Enqueue(1)
+		queue.Enqueue(2)
+		loop.RunFor(time.Second)
+		if actual := restartTime.Sub(startTime); actual != expectedSpacing || pool.IsOverloaded() != (backlog > 5*ms) {
+			t.Errorf("backlog %s: expected a spacing of %s, actual %s with IsOverloaded %t", backlog, expectedSpacing, actual, pool.IsOverloaded())
 		}
 	}
 }

@@ -52,7 +52,7 @@ func (q *StartQueue[T]) Enqueue(item T) {
 func (q *StartQueue[T]) startDue() {
 	now, cpuDemand := q.pool.config.Loop.Now(), q.pool.usage.CPUDemand
 	for ; len(q.items) > 0; q.items = q.items[1:] {
-		if dueTime := q.budgetTime.Add(-startBurstTime); now < dueTime && cpuDemand > pacedDemand {
+		if dueTime := q.budgetTime.Add(-startBurstTime); now < dueTime && (cpuDemand > pacedDemand || q.pool.getOverloadSpacing() > 0) {
 			q.timer.SetAt(dueTime)
 			q.handlers.HandleBacklog()
 			return
@@ -64,6 +64,7 @@ func (q *StartQueue[T]) startDue() {
 			if cpuDemand > 1 {
 				spacing *= overloadSpacingFactor
 			}
+			spacing = max(spacing, q.pool.getOverloadSpacing())
 			q.budgetTime = min(max(q.budgetTime, now), now.Add(startBurstTime)).Add(spacing)
 			q.handlers.StartSession(item)
 		}

@@ -86,7 +86,7 @@ func (s *Section) CheckConnectionAttempts() (failed []*wire.MemberState, connect
 		if m.IsConnected() {
 			connectedCount++
 		}
-		if current == nil || !current.IsConnecting() {
+		if current == nil || !current.IsConnecting() || service.Workers.IsOverloaded() {
 			continue
 		}
 		switch m.attempt.Advance(now, detector.AttemptObservation{

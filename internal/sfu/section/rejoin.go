@@ -81,6 +81,7 @@ func (m *Member) replaceSessionIfRestartFailed() {
 	switch {
 	case current == nil:
 	case !m.isAttached() || !current.IsRestartCheckedOnlyByStandby() || s.service.MediaPath.IsSilent() ||
+		s.service.Workers.IsOverloaded() ||
 		now.Sub(s.beaconProof.standbySilenceTime) <= maxDepartureAge:
 		m.standbyOnlyTime = 0
 	case now.Sub(cmp.Or(m.standbyOnlyTime, now)) >= returnTimeout:

@@ -8,6 +8,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/media/forwarder"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
@@ -28,6 +29,7 @@ type testMember struct {
 	lastPut          mediaplane.PutSession
 	restartCount     int
 	moveTimeoutCount int
+	isOverloaded     bool
 }
 
 func (m *testMember) GetAttach() *wire.Attach         { return &wire.Attach{AcceptsBeacon: true} }
@@ -53,6 +55,7 @@ func newMember(epoch profile.Epoch) *testMember {
 			}
 		},
 		RunAfterReplication: func(func()) {},
+		IsOverloaded:        func() bool { return m.isOverloaded },
 		QueueRestart:        func(*session.Session) { m.restartCount++ },
 	}, m, &m.state)
 	return m
@@ -130,5 +133,21 @@ func TestInheritedSessionSkipsGenerationsAndAwaitsTheMove(t *testing.T) {
 	m.loop.RunFor(10 * time.Second)
 	if m.moveTimeoutCount != 1 {
 		t.Errorf("expected 1 move timeout, actual %d", m.moveTimeoutCount)
+	}
+}
+
+func TestOverloadedNodeRestartsICEOnlyForABrokenPath(t *testing.T) {
+	for _, test := range []struct{ isOverloaded, isUnreachable, expectsRestart bool }{
+		{expectsRestart: true}, {isOverloaded: true}, {isOverloaded: true, isUnreachable: true, expectsRestart: true},
+	} {
+		m := newConnectedMember(t)
+		m.isOverloaded = test.isOverloaded
+		m.GetSession().HandleReplica(&mediaplane.Replica{Media: forwarder.Replica{HasInput: true, IsUnreachable: test.isUnreachable}})
+		m.HandleRejoin(&protocol.Rejoin{SessionID: 10, KeepsSession: true})
+		m.loop.RunFor(time.Second)
+		if len(m.offers) != 2 || m.offers[1].Generation > 1 != test.expectsRestart {
+			t.Errorf("%+v: expected one further offer, actual %d offers, the last of generation %d",
+				test, len(m.offers), m.offers[len(m.offers)-1].Generation)
+		}
 	}
 }

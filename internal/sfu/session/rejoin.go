@@ -45,8 +45,10 @@ func (n *Negotiator) HandleRejoin(request *protocol.Rejoin) Action {
 		s.holdTimeout, s.repeatEndTime = rejoinHoldTimeout, now.Add(repeatPeriod)
 		n.UpdateWorker()
 	}
+	// An ICE restart cannot improve a path that works in both directions, and would add to the overload.
+	needsRestart := !isRepeat && (s.unreachableTime != 0 || s.isOffline || !n.config.IsOverloaded())
 	switch isAnswered := s.state.ICE.RemoteUsername != ""; {
-	case isAnswered && !isRepeat, s.state.GenerationJump > 0:
+	case isAnswered && needsRestart, s.state.GenerationJump > 0:
 		// An inherited offer is never repeated: the client may have had a later one from the previous owner.
 		s.restartICE(rejoinHoldTimeout)
 	case isAnswered:

@@ -159,6 +159,7 @@ func (w *Worker) HandleCommand(command mediaplane.Command) {
 			reply.EgressDemands = w.relay.appendEgressDemands(w.engine.ListEgressDemands(), w.config.Loop.Now())
 		}
 		reply.BusyTime, reply.SheddingLevel = w.config.ReadBusyTime(), w.engine.UpdateShedding()
+		reply.Backlog = w.engine.GetBacklog()
 		w.config.Emit(reply)
 	}
 }

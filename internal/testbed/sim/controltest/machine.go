@@ -54,6 +54,27 @@ func (c *Cluster) EnableCPUModel(coreCount float64) {
 		node.CoreCount = coreCount * (1 + speedSpread*(2*c.random.Float64()-1))
 	}
 	c.hasCPUModel = true
+	c.Loop.RunEvery(mediaRoundTrip, func() {
+		for _, node := range c.Nodes {
+			node.continueMedia()
+		}
+	})
+}
+
+// continueMedia keeps the running sessions' media flowing while the control loop, which runs Workers, is behind.
+func (p *Process) continueMedia() {
+	w := p.Workers
+	if p.instance == nil || p.isPaused || w.IsHung || p.IsMediaBlocked || p.IsEgressBlocked ||
+		p.cluster.Loop.Now().Add(p.instance.startOffset).Sub(w.progressTime) <= mediaRoundTrip {
+		return
+	}
+	for _, room := range w.rooms {
+		for session := range room.sessions.IterateValues() {
+			if !room.isStandby && session.mediaTime == w.progressTime && session.isForwarding {
+				session.client.receiveMedia(p, room.key.Epoch)
+			}
+		}
+	}
 }
 
 // chargeCPUTime adds cost to the slice of a pass that is running.

@@ -71,6 +71,8 @@ type workerSession struct {
 	client         *Client
 	clientUsername string
 	responseTime   eventloop.Time
+	// isForwarding means that the node owned the room at mediaTime.
+	isForwarding bool
 }
 
 func newWorkers(i *instance, count int) *Workers {
@@ -257,7 +259,7 @@ func (w *Workers) checkSession(room *workerRoom, session *workerSession) {
 			break
 		}
 		w.reportPath(session, generation.Generation, state)
-		session.mediaTime = now
+		session.mediaTime, session.isForwarding = now, !room.isStandby
 		w.reportPresence(session, false)
 		if state == mediaplane.PathNominated && !session.hasKeys {
 			session.hasKeys = true
