@@ -58,7 +58,11 @@ func TestRemovalInLongEndedRoomSurvivesLossOfStore(t *testing.T) {
 			}
 			c.Database.Restore(image)
 			c.Loop.RunFor(10 * time.Second)
-			checkJoinIsRevoked(t, c, revoked)
+			if test.restartsNodes {
+				checkJoinPredatesLoss(t, c, revoked)
+			} else {
+				checkJoinIsRevoked(t, c, revoked)
+			}
 			checkJoined(t, sendFirstMessage(c, newJoin(c, "ada", "invited")))
 		})
 	}

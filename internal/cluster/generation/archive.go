@@ -20,6 +20,8 @@ type Archive struct {
 	loop   *eventloop.Loop
 	logger *slog.Logger
 	copies map[string]*archivedCopy
+	// sweepTimes are those of the last two calls of RemoveExpired, the latest first.
+	sweepTimes [2]eventloop.Time
 	// report is nil unless a generation waits.
 	report *report
 }
@@ -30,11 +32,6 @@ type archivedCopy struct {
 	usageTime eventloop.Time
 	// retiredEpoch is the highest of the earlier rooms of this name.
 	retiredEpoch profile.Epoch
-	// predecessor is the copy of an earlier room of this name that has ended with DroppedHolders, or nil.
-	// It replaces this copy at its expiry.
-	predecessor *archivedCopy
-	// isHandedOver means that TakeEndedCopies has returned the copy.
-	isHandedOver bool
 }
 
 // report is the transfer of an Archive to one generation.
@@ -49,7 +46,9 @@ type report struct {
 
 // NewArchive returns an empty Archive.
 func NewArchive(loop *eventloop.Loop, logger *slog.Logger) *Archive {
-	return &Archive{loop: loop, logger: logger, copies: map[string]*archivedCopy{}}
+	return &Archive{
+		loop: loop, logger: logger, copies: map[string]*archivedCopy{}, sweepTimes: [2]eventloop.Time{loop.Now(), loop.Now()},
+	}
 }
 
 // GetCopy returns the copy of room, or nil. The next ApplyDelta may modify it.
@@ -83,7 +82,7 @@ func (a *Archive) GetRetiredEpoch(header roster.Header) profile.Epoch {
 // PutCopy takes an owner's state, unless the Archive has a later one.
 func (a *Archive) PutCopy(copied *roster.Copy) {
 	if known := a.GetCopy(copied.Header.Room); known == nil || !copied.Header.Precedes(known.Header) {
-		a.replaceCopy(copied)
+		a.replaceCopy(copied, a.loop.Now())
 	}
 }
 
@@ -98,7 +97,8 @@ func (a *Archive) ApplyDelta(delta *roster.Delta) {
 	room, isLater := delta.Header.Room, a.LacksState(delta.Header)
 	known := a.GetCopy(room)
 	if updated := known.ApplyDelta(delta); updated != known {
-		a.replaceCopy(updated)
+		// The delta may have waited through a pause of this process, which a sweep then has ended.
+		a.replaceCopy(updated, a.sweepTimes[1])
 	}
 	if isLater && a.report != nil {
 		a.report.unwritten = append(a.report.unwritten, room)
@@ -106,36 +106,21 @@ func (a *Archive) ApplyDelta(delta *roster.Delta) {
 	}
 }
 
-func (a *Archive) replaceCopy(copied *roster.Copy) {
-	next := &archivedCopy{Copy: copied, usageTime: a.loop.Now(), retiredEpoch: a.GetRetiredEpoch(copied.Header)}
-	if known := a.copies[copied.Header.Room]; known != nil {
-		next.predecessor = known.predecessor
-		if known.Header.IsOtherRoom(copied.Header) && known.Header.MemberCount == 0 && known.hasDroppedHolders() {
-			next.predecessor = known
-		}
+func (a *Archive) replaceCopy(copied *roster.Copy, usageTime eventloop.Time) {
+	if copied.Header.MemberCount == 0 {
+		usageTime = a.loop.Now()
 	}
-	a.copies[copied.Header.Room] = next
+	a.copies[copied.Header.Room] = &archivedCopy{Copy: copied, usageTime: usageTime, retiredEpoch: a.GetRetiredEpoch(copied.Header)}
 }
 
 func (a *Archive) isExpired(archived *archivedCopy) bool {
 	return a.loop.Now().Sub(archived.usageTime) > roster.Retention
 }
 
-func (a *Archive) removeCopy(room string) {
-	if predecessor := a.copies[room].predecessor; predecessor != nil {
-		a.copies[room] = predecessor
-	} else {
-		delete(a.copies, room)
-	}
-}
-
 // RemoveExpired removes the copies of the rooms for which isHeld has been false for roster.Retention. That of an ended
-// room stays while it has a revocation at clockTime or DroppedHolders, or source has exposure records for it. A former
-// holder that was unreachable at the end may report the room with its former members, including a removed one.
-// The result has the headers that stay only for their DroppedHolders, which the caller must dismiss.
-func (a *Archive) RemoveExpired(
-	source store.Store, clockTime storeclock.Time, isHeld func(room string) bool,
-) (undismissed []roster.Header) {
+// room stays while it has a revocation at clockTime, or source has exposure records for it.
+func (a *Archive) RemoveExpired(source store.Store, clockTime storeclock.Time, isHeld func(room string) bool) {
+	a.sweepTimes = [2]eventloop.Time{a.loop.Now(), a.sweepTimes[0]}
 	var exposedRooms []string
 	for _, room := range slices.Sorted(maps.Keys(a.copies)) {
 		archived := a.copies[room]
@@ -144,16 +129,15 @@ func (a *Archive) RemoveExpired(
 			archived.usageTime = a.loop.Now()
 		case !a.isExpired(archived):
 		case archived.Header.MemberCount > 0:
-			a.removeCopy(room)
+			delete(a.copies, room)
 		case archived.Header.HasActiveRemovals(clockTime):
-			archived.removeExpiredLog()
-		case archived.hasDroppedHolders():
-			archived.removeExpiredLog()
-			undismissed = append(undismissed, archived.Header)
+			if archived.Header.UnreportedVersion == 0 {
+				archived.Log = nil
+			}
 		case len(archived.Header.Exposure.Records) > 0:
 			exposedRooms = append(exposedRooms, room)
 		default:
-			a.removeCopy(room)
+			delete(a.copies, room)
 		}
 	}
 	for _, room := range exposedRooms {
@@ -161,11 +145,18 @@ func (a *Archive) RemoveExpired(
 		archived.usageTime = a.loop.Now()
 		roster.ReadHeader(source, room, func(stored roster.Header, err error) {
 			if err == nil && len(stored.Exposure.Records) == 0 && a.copies[room] == archived && !isHeld(room) {
-				a.removeCopy(room)
+				delete(a.copies, room)
 			}
 		})
 	}
-	return undismissed
+}
+
+// RemoveExpiredRosters removes the copies with members that the next RemoveExpired would remove.
+// It must precede a report, since their tombstones may have been deleted already.
+func (a *Archive) RemoveExpiredRosters(isHeld func(room string) bool) {
+	maps.DeleteFunc(a.copies, func(room string, archived *archivedCopy) bool {
+		return archived.Header.MemberCount > 0 && a.isExpired(archived) && !isHeld(room)
+	})
 }
 
 // StartReport writes every copy to target, and then calls done. It abandons an earlier report.

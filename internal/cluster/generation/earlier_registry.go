@@ -16,7 +16,13 @@ type earlierRegistry struct {
 	records sorted.Map[string, *registry.Node]
 	// wholeID is the latest generation of which records has had every node, or empty.
 	wholeID string
-	timer   *eventloop.Timer
+	// tombstoneKeys has the tombstones that those snapshots have lacked.
+	tombstoneKeys map[string]bool
+	timer         *eventloop.Timer
+}
+
+func newEarlierRegistry(timer *eventloop.Timer) earlierRegistry {
+	return earlierRegistry{tombstoneKeys: map[string]bool{}, timer: timer}
 }
 
 // saveEarlierRegistry adds the process's present copy of the registry to g.earlier.
@@ -36,5 +42,5 @@ func (g *Guard) expireEarlierRegistry() {
 		g.earlier.timer.SetAfter(earlierRegistryRetention)
 		return
 	}
-	g.earlier = earlierRegistry{timer: g.earlier.timer}
+	g.earlier = newEarlierRegistry(g.earlier.timer)
 }

@@ -33,7 +33,7 @@ type Config struct {
 	ExpectsData bool
 	// ListRecords returns the process's copy of the registry, and whether that covers every cell.
 	ListRecords func() (records []*registry.Node, isWhole bool)
-	// Reporter is nil for a gateway. A gateway has no copies, and opens the generation.
+	// Reporter is nil for a gateway, which has no copies and opens the generation. A node must call WatchTombstones.
 	Reporter Reporter
 }
 
@@ -45,6 +45,8 @@ type Reporter interface {
 	WriteReport(target store.Store, generationID string, done func(error))
 	// HandleOpen follows the end of a wait. hasMissed means that the node's copies were not part of it.
 	HandleOpen(hasMissed bool)
+	// NeedsTombstone is false only for one of this node's address that supersedes no copy of it.
+	NeedsTombstone(tombstone roster.Tombstone) bool
 }
 
 // Guard is a store.Store whose transactions fail unless the generation is open.
@@ -57,8 +59,9 @@ type Guard struct {
 	openRecord Record
 	openTime   eventloop.Time
 	// wait is nil unless the tracker's record is waiting.
-	wait    *wait
-	earlier earlierRegistry
+	wait       *wait
+	earlier    earlierRegistry
+	tombstones tombstoneView
 	// Each failure and reconnection is an interruption, in which the store may
 	// have lost data. checkedCount of them precede a read that has succeeded.
 	interruptionCount, checkedCount uint64
@@ -70,7 +73,11 @@ type Guard struct {
 func NewGuard(config Config) *Guard {
 	g := &Guard{config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), interruptionCount: 1}
 	g.probeTimer = config.Loop.RunAfter(0, g.probeStore)
-	g.earlier.timer = config.Loop.NewTimer(g.expireEarlierRegistry)
+	g.earlier = newEarlierRegistry(config.Loop.NewTimer(g.expireEarlierRegistry))
+	config.Loop.RunEvery(tombstoneSweepInterval, g.sweepTombstones)
+	if config.Reporter == nil {
+		g.WatchTombstones("", 0)
+	}
 	config.Store.Watch(schema.GenerationKey, func(store.WatchEvent) { g.probeStore() })
 	return g
 }

@@ -21,7 +21,7 @@ const (
 	logInterval   = 30 * time.Second
 )
 
-// wait is one process's part in a waiting generation. The process first writes the node records that it knows.
+// wait is one process's part in a waiting generation. The process first writes the tombstones and node records that it knows.
 // A node also writes its copies, and then its own record, which is its report. So a gateway
 // that finds every record reported or retired has also awaited every node that a reporter knew.
 type wait struct {
@@ -31,7 +31,7 @@ type wait struct {
 	target                               roster.ReportTarget
 	startTime, logTime                   eventloop.Time
 	hasWrittenRegistry, hasWrittenCopies bool
-	hasReported                          bool
+	hasWrittenTombstones, hasReported    bool
 	// records is from the latest read of the registry.
 	records []*registry.Node
 }
@@ -45,10 +45,13 @@ func (g *Guard) startWait(record Record) {
 	g.wait = w
 	g.config.Logger.Error("the store may have lost committed data; joins and leaves wait until every node has reported its rooms",
 		"generation", w.id)
-	w.repeatUntilSuccess(w.writeRegistry, func() {
-		w.hasWrittenRegistry = true
-		w.reportIfWritten()
-		w.pollRegistry()
+	w.writeTombstones(func() {
+		w.hasWrittenTombstones = true
+		w.repeatUntilSuccess(w.writeRegistry, func() {
+			w.hasWrittenRegistry = true
+			w.reportIfWritten()
+			w.pollRegistry()
+		})
 	})
 	if g.config.Reporter != nil {
 		g.config.Reporter.WriteCopies(w.target, func() {
@@ -77,7 +80,7 @@ func (g *Guard) NeedsReport() bool {
 
 // HandleRetirement lets a waiting generation know of a retirement that Config.ListRecords now shows.
 func (g *Guard) HandleRetirement() {
-	if w := g.wait; w != nil {
+	if w := g.wait; w != nil && w.hasWrittenTombstones {
 		w.repeatUntilSuccess(w.writeRegistry, func() {})
 	}
 }
@@ -165,11 +168,22 @@ func (w *wait) logIfDue() {
 	}
 }
 
-// openGeneration ends the unreported rooms, and then the wait. Several gateways may run it at once.
+// endUnprovenRooms must follow every report.
+func (w *wait) endUnprovenRooms(done func(error)) {
+	g := w.guard
+	w.readTombstones(func(tombstones map[string][]roster.Tombstone, err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		roster.EndUnprovenRooms(w.target, tombstones, g.floor, g.config.Loop.GetWallTime().ToStandard(), done)
+	})
+}
+
+// openGeneration ends the wait. Several gateways may run it at once.
 func (w *wait) openGeneration(done func(error)) {
 	g := w.guard
-	wallTime := g.config.Loop.GetWallTime()
-	roster.EndUnreportedRooms(w.target, g.floor, wallTime.ToStandard(), func(err error) {
+	w.endUnprovenRooms(func(err error) {
 		if err != nil {
 			done(err)
 			return

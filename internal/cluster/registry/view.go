@@ -60,6 +60,9 @@ func (v *View) ListRecords() []*Node { return v.records.ListValues() }
 // IsWhole reports whether the View has the records of every cell.
 func (v *View) IsWhole() bool { return v.hasSnapshot && v.depth == 0 }
 
+// GetCellDepth returns the depth of the cell whose records the View has.
+func (v *View) GetCellDepth() int { return v.depth }
+
 // ListNodes returns the active nodes in key order.
 func (v *View) ListNodes() []*Node { return v.nodes.ListValues() }
 

@@ -38,8 +38,10 @@ func (w *Writer) buildBatch() *batch {
 	built.changes = slices.Clone(changes[:changeCount])
 	w.addMessageWrite(built)
 	built.header, w.isHeaderStaged = w.buildHeader(built.changes), len(built.removals) < len(w.stagedRemovals)
+	tombstones := w.takeTombstones(&built.header)
+	built.header.encode()
 	room := w.header.Room
-	operations := []store.Operation{built.header.newPut()}
+	operations := append([]store.Operation{built.header.newPut()}, tombstones...)
 	for index := range built.changes {
 		change := &built.changes[index]
 		change.LogTime = built.header.LogTime
@@ -55,7 +57,7 @@ func (w *Writer) buildBatch() *batch {
 		operations = append(operations, store.Operation{Kind: store.Delete, Key: removal.getKey(room)})
 	}
 	// A member's key is written only when its change leaves the log, which spares the store one of the three keys of a join.
-	expired := w.Committed.listExpiredChanges(built.header, maxBatchSize)
+	expired := w.Committed.listExpiredChanges(built.header, maxBatchSize-len(tombstones))
 	operations = appendMemberWrites(operations, room, expired)
 	if len(expired) > 0 {
 		built.expiredVersion = expired[len(expired)-1].Version
@@ -81,7 +83,6 @@ func (w *Writer) buildHeader(changes []Change) Header {
 	// A rising WriteTime makes each header's encoding unique, which the condition and handleResult rely on.
 	header.WriteTime = max(w.loop.Now(), w.header.WriteTime+1)
 	header.LogTime = w.loop.Now().Add(w.logClockOffset)
-	header.encode()
 	return header
 }
 

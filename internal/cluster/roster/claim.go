@@ -31,7 +31,7 @@ func writeClaim(loop *eventloop.Loop, target store.Store, header Header, owner G
 		claimed.Standby = header.SecondStandby
 	}
 	claimed.recordDroppedHolders(header)
-	claimed.addDroppedHolders(header)
+	claimed.addDroppedHolders(header, nil)
 	claimed.Messages.IsTracked = header.Messages.IsTracked || header.MemberCount == 0
 	claimed.LogTime = cmp.Or(header.getLogTime(), eventloop.Time(loop.GetWallTime()))
 	claimed.LastEpoch, claimed.WriteTime = max(header.LastEpoch, owner.Epoch), loop.Now()

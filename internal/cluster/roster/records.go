@@ -63,9 +63,8 @@ type Header struct {
 	Messages     MessagePosition `json:"messages,omitzero"`
 	// Exposure has the dropped grants that may still serve members, and the leaves that some replica may lack.
 	Exposure Exposure `json:"exposure,omitzero"`
-	// DroppedHolders has, for each address, the latest grant that was dropped before the room's release, unless it is
-	// known to be dismissed or retired. Its node may report an outdated Copy after a loss. The slice is immutable.
-	DroppedHolders []Grant `json:"droppedHolders,omitempty"`
+	// DroppedHolders has at most one element for each address. The slice is immutable.
+	DroppedHolders []DroppedHolder `json:"droppedHolders,omitempty"`
 	// IsIncomplete means that Restore has written only a part of the roster.
 	IsIncomplete bool `json:"incomplete,omitzero"`
 	// Encoded is the value of the header's key, or empty if the room does not exist. A rising WriteTime makes it unique.

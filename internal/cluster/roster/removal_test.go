@@ -55,8 +55,8 @@ func TestRemovalsCommitBeforeTheirCallbacksAndExpire(t *testing.T) {
 		writer.StageHeader()
 		s.loop.RunFor(time.Second)
 	}
-	if actual := s.database.GetKeyCount(); actual != 2 {
-		t.Fatalf("the store has %d keys, expected only the header and the clock", actual)
+	if actual := s.database.GetKeyCount(); actual != 3 {
+		t.Fatalf("the store has %d keys, expected only the header, the clock and the first owner's tombstone", actual)
 	}
 }
 

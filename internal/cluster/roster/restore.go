@@ -66,14 +66,19 @@ func Restore(loop *eventloop.Loop, target ReportTarget, source *Copy, done func(
 			done(err)
 		case header.IsLostFrom(stored) || isOwnState:
 			runUnlessBeingRestored(loop, target, stored, done, func() { replaceRoom(loop, target, stored, &copied, done) })
-		// The copy of an earlier meeting's end is no evidence of the stored members.
-		case header.MemberCount > 0 && stored.MemberCount > 0 &&
-			stored.Revision < target.StartRevision && !header.IsOtherRoom(stored):
+		case stored.MemberCount > 0 && stored.Revision < target.StartRevision && header.confirms(stored, target.Address):
 			markReported(target, stored, done)
 		default:
 			done(nil)
 		}
 	})
+}
+
+// confirms reports whether h, the Copy of the node at address, is a report of stored, which does not precede it.
+// That holds if any later state would have had to drop the node, and so has a Tombstone which supersedes stored.
+func (h Header) confirms(stored Header, address string) bool {
+	isHolder := slices.ContainsFunc(stored.ListHolders(), func(holder Grant) bool { return holder.Address == address })
+	return !h.IsOtherRoom(stored) && (isHolder || h.Version == stored.Version)
 }
 
 // markReported raises the revision of a stored header.
@@ -106,6 +111,7 @@ func replaceRoom(loop *eventloop.Loop, target store.Store, stored Header, source
 		if stored.IsOtherRoom(w.header) {
 			w.operations = slices.Insert(w.operations, 0, schema.NewPrefixOperation(store.Delete, GetMessagePrefix(room)))
 		}
+		w.operations = append(w.operations, w.header.listTombstonePuts()...)
 		for _, removal := range source.Removals {
 			w.operations = append(w.operations, removal.newPut(room))
 		}

@@ -1,6 +1,8 @@
 package roster
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/schema"
@@ -14,20 +16,27 @@ const roomsPerEnd = store.MaxOperations / 4
 type ReportTarget struct {
 	store.Store
 	StartRevision int64
+	// Address is that of the node that reports.
+	Address string
 }
 
-// EndUnreportedRooms raises the loss floor above known and every stored room. It then empties each room whose members
-// no node has reported, since they may have left or been removed in the lost history. After an error it must be called again.
-func EndUnreportedRooms(target ReportTarget, known Floor, wallTime time.Time, done func(error)) {
-	var unreported []Header
+// EndUnprovenRooms raises the loss floor above known and every stored room. It then empties each room whose members
+// may have left in the lost history: no node has reported them, or one of tombstones, which is by room, supersedes the
+// latest report. After an error it must be called again.
+func EndUnprovenRooms(target ReportTarget, tombstones map[string][]Tombstone, known Floor, wallTime time.Time, done func(error)) {
+	var unproven []Header
+	var tombstonePuts []store.Operation
 	ScanHeaders(target, func(headers []Header) {
 		for _, header := range headers {
 			// The rooms that an earlier call has ended are at a floor already.
 			if !header.hasLostEveryMember() {
 				known = known.Merge(header.GetFloor())
 			}
-			if header.IsIncomplete || header.MemberCount > 0 && header.Revision < target.StartRevision {
-				unreported = append(unreported, header)
+			isSuperseded := slices.ContainsFunc(tombstones[header.Room], func(t Tombstone) bool { return t.Supersedes(header) })
+			isUnreported := header.MemberCount > 0 && header.Revision < target.StartRevision
+			if isSuperseded || isUnreported || header.IsIncomplete {
+				unproven = append(unproven, header)
+				tombstonePuts = append(tombstonePuts, header.listFinalTombstonePuts(!isUnreported)...)
 			}
 		}
 	}, func(err error) {
@@ -41,8 +50,33 @@ func EndUnreportedRooms(target ReportTarget, known Floor, wallTime time.Time, do
 				done(err)
 				return
 			}
-			endRooms(target, unreported, floor, done)
+			executeInPages(target, tombstonePuts, done, func() { endRooms(target, unproven, floor, done) })
 		})
+	})
+}
+
+// listFinalTombstonePuts supersedes every Copy of a room that ends at h, in case of another loss.
+// A holder has none unless isReported.
+func (h Header) listFinalTombstonePuts(isReported bool) []store.Operation {
+	ended := Header{Room: h.Room, CreationTime: h.CreationTime, Version: h.Version + 1, DroppedHolders: h.DroppedHolders}
+	if isReported {
+		ended.addDroppedHolders(h, nil)
+	}
+	return ended.listTombstonePuts()
+}
+
+func executeInPages(target store.Store, operations []store.Operation, fail func(error), done func()) {
+	if len(operations) == 0 {
+		done()
+		return
+	}
+	page := operations[:min(len(operations), store.MaxOperations)]
+	target.Execute(store.Transaction{Then: page}, func(result store.Result, err error) {
+		if err != nil || !result.HasSucceeded {
+			fail(cmp.Or(err, ErrConflict))
+			return
+		}
+		executeInPages(target, operations[len(page):], fail, done)
 	})
 }
 

@@ -56,6 +56,8 @@ type Writer struct {
 	removals, stagedRemovals []Removal
 	removalCount             int
 	attempts                 attemptKeys
+	// ackedVersions holds the version that the Copy of each holder is known to have reached.
+	ackedVersions map[Grant]uint64
 }
 
 // waiter runs once version, batchCount and removalCount are all committed.
@@ -70,6 +72,7 @@ func buildWriter(loop *eventloop.Loop, target store.Store, stored Copy, done fun
 	writer := &Writer{
 		Clock: storeclock.NewReader(loop, target), loop: loop, store: target, header: stored.Header, stagedHeader: stored.Header,
 		logClockOffset: stored.Header.LogTime.Sub(loop.Now()), removals: stored.Removals, attempts: newAttemptKeys(stored),
+		ackedVersions: map[Grant]uint64{},
 	}
 	// A header of an earlier format lacks this field.
 	for _, removal := range stored.Removals {
@@ -159,14 +162,13 @@ func (w *Writer) stageChange(kind protocol.ChangeKind, record Record, reason pro
 
 // scheduleBatch uses a timer so that the input of one loop iteration shares a transaction.
 func (w *Writer) scheduleBatch() {
-	if !w.isClosed && w.inFlight == nil && (w.isHeaderStaged || w.Staged.version > w.Committed.version) {
+	if !w.isClosed && w.inFlight == nil && (w.isHeaderStaged || w.Staged.version > w.Committed.version || w.needsTombstone()) {
 		w.timer.SetNoLaterThan(w.loop.Now())
 	}
 }
 
 func (w *Writer) executeBatch() {
 	if w.inFlight == nil {
-		w.stagedHeader.addDroppedHolders(w.header)
 		w.inFlight = w.buildBatch()
 	}
 	w.store.Execute(w.inFlight.transaction, w.handleResult)

@@ -34,6 +34,8 @@ const (
 	RosterPrefix  = "/steadycall/rosters/"
 	// RemovalPrefix is outside RosterPrefix, which an older program deletes with an ended room.
 	RemovalPrefix = "/steadycall/removals/"
+	// TombstonePrefix is ordered by the ring position of the node that each key concerns.
+	TombstonePrefix = "/steadycall/tombstones/"
 )
 
 // ClockKey holds the time of the store clock. It is absent until a gateway first advances it.
@@ -80,7 +82,21 @@ func HashAddress(address string) uint64 {
 
 // GetCellPrefix returns the prefix of the ring keys whose positions share their first depth bits with that of address.
 func GetCellPrefix(address string, depth int) string {
-	return RingPrefix + fmt.Sprintf("%064b", HashAddress(address))[:depth]
+	return RingPrefix + formatCell(address, depth)
+}
+
+func formatCell(address string, depth int) string {
+	return fmt.Sprintf("%064b", HashAddress(address))[:depth]
+}
+
+// GetTombstoneCellPrefix is GetCellPrefix for the tombstones.
+func GetTombstoneCellPrefix(address string, depth int) string {
+	return TombstonePrefix + formatCell(address, depth)
+}
+
+// GetTombstonePrefix returns the prefix of the tombstones of the node with the given cluster address.
+func GetTombstonePrefix(address string) string {
+	return GetTombstoneCellPrefix(address, MaxCellDepth) + "/" + url.PathEscape(address) + "/"
 }
 
 // GetRingKey returns the key of the copy of a node's record that is ordered by ring position.

@@ -48,40 +48,6 @@ func (r *ownedRoom) archiveRoster() {
 	}
 }
 
-// dismissDroppedHolders asks the DroppedHolders of ended rooms to close their grants, unless they are retired.
-func (n *Node) dismissDroppedHolders(headers []roster.Header) {
-	for _, header := range headers {
-		for _, grant := range header.DroppedHolders {
-			if n.trackRetirement(grant) {
-				n.archive.HandleRetirement(header.Room, grant)
-			} else {
-				n.sendDismissal(&wire.Dismissal{Room: header.Room, Grant: grant, ReplyAddress: n.self.Address})
-			}
-		}
-	}
-}
-
-// handOverEndedRooms sends the next copies of ended rooms to a peer, and those with DroppedHolders to two.
-// It reports whether any of the latter may remain. The drain waits for no other copy, and for no reply.
-func (n *Node) handOverEndedRooms() (hasRemaining bool) {
-	addresses := n.peers.ListAvailableAddresses()
-	if len(addresses) == 0 {
-		return false
-	}
-	copies, hasRemaining := n.archive.TakeEndedCopies(n.isRoomHeld)
-	for _, copied := range copies {
-		recipientCount := 1
-		if len(copied.Header.DroppedHolders) > 0 {
-			recipientCount = min(wire.MaxStandbys, len(addresses))
-		}
-		message := &wire.Replication{Room: copied.Header.Room, Roster: copied.NewSnapshot(), IsReleased: true}
-		for _, address := range addresses[:recipientCount] {
-			n.send(address, &wire.Envelope{Replication: message})
-		}
-	}
-	return hasRemaining
-}
-
 // reportLoss takes the finding that the store has an earlier state of the room than this node.
 func (r *ownedRoom) reportLoss() {
 	r.archiveRoster()

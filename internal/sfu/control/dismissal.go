@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -79,7 +78,7 @@ func (n *Node) handleDismissal(dismissal *wire.Dismissal) {
 			return
 		}
 	}
-	switch address := cmp.Or(dismissal.ReplyAddress, dismissal.Owner.Address); address {
+	switch address := dismissal.Owner.Address; address {
 	case "":
 		// The room has been released.
 	case n.self.Address:
@@ -104,7 +103,6 @@ func (r *ownedRoom) handleOwnDrop(owner roster.Grant) {
 }
 
 func (n *Node) handleDismissalAck(ack *wire.DismissalAck) {
-	n.archive.HandleDismissalAck(ack.Room, ack.Grant)
 	r := n.rooms.Get(ack.Room)
 	if r == nil || r.roster.GetWriter() == nil {
 		return

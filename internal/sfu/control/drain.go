@@ -160,8 +160,7 @@ func (d *drain) moveRooms() {
 	}
 	// Owners replace a draining standby at their next heartbeat, if they have another peer.
 	isStandbyNeeded := n.standbyRooms.GetCount() > 0 && now.Sub(d.startTime) < protectionTimeout
-	hasUnsentCopies := n.handOverEndedRooms()
-	if hasTarget && (n.rooms.GetCount() > 0 || isStandbyNeeded) || hasUndeliveredEvents && isFlushing || hasUnsentCopies {
+	if hasTarget && (n.rooms.GetCount() > 0 || isStandbyNeeded) || hasUndeliveredEvents && isFlushing {
 		d.busyTime = now
 	}
 	isIdle := now.Sub(d.busyTime) > handoverOverlap+maintenanceInterval

@@ -22,7 +22,7 @@ func (n *Node) openStore() {
 	}})
 	n.archive = generation.NewArchive(n.loop, n.logger)
 	n.loop.RunEvery(archiveSweepInterval, func() {
-		n.dismissDroppedHolders(n.archive.RemoveExpired(n.store, n.clock.GetLowerBound(), n.isRoomHeld))
+		n.archive.RemoveExpired(n.store, n.clock.GetLowerBound(), n.isRoomHeld)
 	})
 }
 
@@ -52,6 +52,7 @@ func (n *Node) mergePeerStatus(address string, status wire.StoreStatus) {
 type generationReporter struct{ *Node }
 
 func (n generationReporter) WriteCopies(target roster.ReportTarget, done func()) {
+	target.Address = n.self.Address
 	n.clock.HandleLoss()
 	for _, r := range n.rooms.ListValues() {
 		if r.archiveRoster(); r.roster.GetWriter() != nil {
@@ -85,4 +86,15 @@ func (n generationReporter) HandleOpen(hasMissed bool) {
 	for r := range n.rooms.IterateValues() {
 		r.roster.HandleNewGeneration()
 	}
+}
+
+func (n generationReporter) NeedsTombstone(tombstone roster.Tombstone) bool {
+	if tombstone.Address != n.self.Address {
+		return true
+	}
+	if r := n.rooms.Get(tombstone.Room); r != nil && r.roster.GetWriter() != nil {
+		return tombstone.Supersedes(r.roster.GetWriter().GetHeader())
+	}
+	copied := n.archive.GetCopy(tombstone.Room)
+	return copied != nil && tombstone.Supersedes(copied.Header)
 }

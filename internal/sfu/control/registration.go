@@ -19,6 +19,7 @@ func (n *Node) isRegistered() bool {
 }
 
 func (n *Node) handleRegistryChange([]*registry.Node) {
+	n.store.WatchTombstones(n.self.Address, n.registry.GetCellDepth())
 	n.hasRegistered = n.hasRegistered || n.isRegistered()
 	if record := n.registry.GetRecord(n.self.Address); record != nil && record.State == registry.StateRetired &&
 		record.Incarnation == n.self.Incarnation && !n.isExiting {

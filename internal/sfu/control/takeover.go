@@ -99,6 +99,7 @@ func (r *ownedRoom) claimHeader() {
 				if err != nil {
 					retry(err)
 				} else if !r.isClosed {
+					writer.HandleHolderAck(inherited.Owner, inherited.Version)
 					r.roster.ReconcileMembers(writer, func() { r.installWriter(header, writer) })
 				}
 			})

@@ -155,16 +155,6 @@ func (s *Peers) canStandBy(candidate *registry.Node) bool {
 	return !peer.IsDown(detector.SuspicionTimeout/2) && peer.Incarnation == candidate.Incarnation && !peer.Load.IsDraining
 }
 
-// ListAvailableAddresses returns the addresses of the candidates that answer and do not drain, most preferred first.
-func (s *Peers) ListAvailableAddresses() (addresses []string) {
-	for _, candidate := range s.candidates {
-		if s.canStandBy(candidate) {
-			addresses = append(addresses, candidate.Address)
-		}
-	}
-	return addresses
-}
-
 // ChooseDestination returns the healthy candidate, of any zone, with the lowest finite getScore, or nil.
 func (s *Peers) ChooseDestination(getScore func(*liveness.Peer) float64) (best *registry.Node, bestScore float64) {
 	bestScore = math.Inf(1)

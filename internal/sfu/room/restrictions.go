@@ -39,6 +39,7 @@ func (r *Room) loadEnforcement() {
 		ledger.HandleCommit()
 		r.scheduleEnforcement()
 	}
+	r.writer.StageTombstones()
 }
 
 // enforceRestriction tells reply when the staged restriction is stored, and when it is enforced.
@@ -79,7 +80,7 @@ func (r *Room) AdvanceEnforcement() {
 	for _, grant := range state.ledger.ListDroppedGrants() {
 		if config.TrackRetirement(grant) {
 			state.ledger.HandleGrantEnd(grant)
-			r.writer.RemoveDroppedHolder(grant)
+			r.writer.HandleGrantEnd(grant)
 		}
 	}
 	output := state.ledger.TakeOutput(r.loop.Now())
@@ -118,6 +119,7 @@ func (r *Room) answerRequest(request *restrictionRequest) (isAnswered bool) {
 func (r *Room) HandleHolderAck(grant roster.Grant, version uint64) {
 	if r.writer != nil {
 		r.enforcement.ledger.HandleHolderAck(grant, version)
+		r.writer.HandleHolderAck(grant, version)
 		r.scheduleEnforcement()
 	}
 }
@@ -125,7 +127,7 @@ func (r *Room) HandleHolderAck(grant roster.Grant, version uint64) {
 // HandleGrantEnd takes the proof that a dropped holder serves no client any more. The roster must be loaded.
 func (r *Room) HandleGrantEnd(grant roster.Grant) {
 	r.enforcement.ledger.HandleGrantEnd(grant)
-	r.writer.RemoveDroppedHolder(grant)
+	r.writer.HandleGrantEnd(grant)
 	r.scheduleEnforcement()
 }
 

@@ -1,0 +1,188 @@
+package control_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/store/memstore"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// crashOtherNodes restarts each node except those of excluded, all at once and without a drain.
+func crashOtherNodes(c *cluster, excluded ...*process) {
+	for _, node := range c.Nodes {
+		if !slices.Contains(excluded, node) {
+			node.Restart()
+		}
+	}
+}
+
+func TestOutdatedOwnerRevivesNobodyAfterEveryLaterCopyIsDestroyed(t *testing.T) {
+	t.Parallel()
+	for _, operation := range []string{"remove", "end"} {
+		for _, survivors := range []string{"gateways", "a node without a copy"} {
+			t.Run(fmt.Sprintf("%s, %s", operation, survivors), func(t *testing.T) {
+				t.Parallel()
+				c, member, owner := endRoomBesidePausedOwner(t, operation)
+				bystander := c.AddNode()
+				c.Loop.RunFor(time.Second)
+				c.IsStoreDown = true
+				if survivors == "gateways" {
+					crashOtherNodes(c, owner)
+				} else {
+					crashOtherNodes(c, owner, bystander)
+					for _, gateway := range c.Gateways {
+						gateway.Restart()
+					}
+				}
+				resetAllConnections(c, owner)
+				checkRoomStaysEnded(t, c, memstore.New(), member)
+			})
+		}
+	}
+}
+
+func TestMembersLearnThatOnlyAnOutdatedCopyIsLeft(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{NodeCount: 4})
+	members := c.StartRoom(room, 3)
+	owner, _ := c.GetRoles(room)
+	owner.SetPaused(true)
+	c.Loop.RunFor(5 * time.Second)
+	checkOperationCode(t, c, "remove", members[0], "")
+	c.Loop.RunFor(time.Second)
+	c.IsStoreDown = true
+	crashOtherNodes(c, owner)
+	checkRoomStaysEnded(t, c, memstore.New(), members[0])
+	c.Loop.RunFor(5 * time.Second)
+	checkLeaveReason(t, members[1], protocol.LeaveRosterLost)
+	checkLeaveReason(t, members[2], protocol.LeaveRosterLost)
+}
+
+func TestDroppedOwnerRestoresARoomThatHasNotChangedSince(t *testing.T) {
+	t.Parallel()
+	c, _, owner := endRoomBesidePausedOwner(t)
+	c.IsStoreDown = true
+	crashOtherNodes(c, owner)
+	resetAllConnections(c, owner)
+	owner.SetPaused(false)
+	checkRoomSurvivesLossOfStore(t, c)
+	checkMemberCount(t, c, 3)
+}
+
+func TestStandbyThatFailsJustBeforeTheReleaseRevivesNobody(t *testing.T) {
+	t.Parallel()
+	for _, isDrained := range []bool{false, true} {
+		t.Run(fmt.Sprint("isDrained ", isDrained), func(t *testing.T) {
+			t.Parallel()
+			c := controltest.New(t, controltest.Options{NodeCount: 2})
+			member := c.StartRoom(room, 1)[0]
+			owner, standby := c.GetRoles(room)
+			standby.SetPaused(true)
+			owner.SetBlockedPeers(standby)
+			member.Leave()
+			c.WaitUntil(time.Second, "the member has left", func() bool { return member.HasLeft })
+			if isDrained {
+				restartOtherNodes(c, standby)
+			} else {
+				c.Loop.RunFor(10 * time.Second)
+				owner.Restart()
+			}
+			resetAllConnections(c, standby)
+			owner.SetBlockedPeers()
+			checkRoomStaysEnded(t, c, memstore.New(), member)
+		})
+	}
+}
+
+func TestOutdatedOwnerRevivesNobodyAfterALaterMeetingOnOtherNodes(t *testing.T) {
+	t.Parallel()
+	c, member, owner := endRoomBesidePausedOwner(t, "end")
+	earlierNodes := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *process) bool { return node == owner })
+	c.Loop.RunFor(roster.Retention + 2*time.Minute)
+	for _, node := range earlierNodes {
+		node.SetPaused(true)
+	}
+	c.AddNode()
+	c.AddNode()
+	c.Loop.RunFor(5 * time.Second)
+	checkOperationCode(t, c, "end", c.StartRoom(room, 2)[0], "")
+	c.Loop.RunFor(10 * time.Second)
+	for _, node := range earlierNodes {
+		node.SetPaused(false)
+	}
+	c.Loop.RunFor(5 * time.Second)
+	stopNodes(c, earlierNodes...)
+	c.Loop.RunFor(roster.Retention + 2*time.Minute)
+	resetAllConnections(c, owner)
+	checkRoomStaysEnded(t, c, memstore.New(), member)
+}
+
+func TestOutdatedCopyConfirmsNoLaterStateOfARolledBackStore(t *testing.T) {
+	t.Parallel()
+	c, _, owner := endRoomBesidePausedOwner(t)
+	member := c.NewClient(room).Start()
+	c.Loop.RunFor(time.Second)
+	image := c.Database.Clone()
+	checkOperationCode(t, c, "end", member, "")
+	c.Loop.RunFor(10 * time.Second)
+	c.IsStoreDown = true
+	crashOtherNodes(c, owner)
+	resetAllConnections(c, owner)
+	checkRoomStaysEnded(t, c, image, member)
+}
+
+func TestOutdatedOwnerRevivesNobodyAfterASecondLoss(t *testing.T) {
+	t.Parallel()
+	c, member, owner := endRoomBesidePausedOwner(t, "end")
+	for range 2 {
+		resetAllConnections(c, owner)
+		checkRoomStaysEnded(t, c, memstore.New(), member)
+		owner.SetPaused(true)
+		crashOtherNodes(c, owner)
+		for _, gateway := range c.Gateways {
+			gateway.Restart()
+		}
+		c.Loop.RunFor(time.Minute)
+	}
+}
+
+// The peer has no grant, so no header names it.
+func TestCopyThatWasSentDuringAStoreOutageRevivesNobody(t *testing.T) {
+	t.Parallel()
+	for _, pauseDuration := range []time.Duration{time.Minute, 4 * roster.Retention} {
+		t.Run(fmt.Sprint("pause of ", pauseDuration), func(t *testing.T) {
+			t.Parallel()
+			c := controltest.New(t, controltest.Options{NodeCount: 1})
+			member, owner := c.NewClient(room).Start(), c.Nodes[0]
+			c.WaitUntil(time.Second, "the member has joined", member.IsAttached)
+			peer := c.AddNode()
+			owner.SetBlockedPeers(peer)
+			c.Loop.RunFor(time.Second)
+			c.IsStoreDown = true
+			owner.SetBlockedPeers()
+			isCopySent := false
+			c.ObserveEnvelope = func(_, target *process, envelope *wire.Envelope) {
+				if message := envelope.Replication; target == peer && message != nil && message.Roster != nil {
+					peer.SetPaused(true)
+					isCopySent = true
+				}
+			}
+			c.WaitUntil(10*time.Second, "the owner has sent a copy", func() bool { return isCopySent })
+			c.ObserveEnvelope = nil
+			c.Loop.RunFor(10 * time.Millisecond)
+			owner.Restart()
+			c.IsStoreDown = false
+			c.Loop.RunFor(5 * time.Second)
+			checkOperationCode(t, c, "end", member, "")
+			restartOtherNodes(c, peer)
+			c.Loop.RunFor(pauseDuration)
+			checkRoomStaysEnded(t, c, memstore.New(), member)
+		})
+	}
+}
