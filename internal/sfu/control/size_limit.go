@@ -1,19 +1,21 @@
 package control
 
 import (
+	"slices"
+
 	"github.com/curvato/steadycall/internal/media/forwarder"
 	"github.com/curvato/steadycall/internal/sfu/detector"
 )
 
 func (n *Node) checkSizeLimits() {
+	var clients []detector.SizeClient
 	for direction := range forwarder.DirectionCount {
 		var survey detector.SizeSurvey
 		var affectedRooms []*ownedRoom
 		largePacketTime := n.workers.GetLargePacketTime(direction)
 		if n.mediaPath.NeedsSizeSurvey(largePacketTime) && !n.mayLoseMediaToLoad() {
-			var clients []detector.SizeClient
 			for r := range n.rooms.IterateValues() {
-				clients = r.media.AppendSizeClients(clients[:0], direction)
+				clients = r.media.AppendSizeClients(slices.Grow(clients[:0], r.media.GetMemberCount()), direction)
 				if survey.AddRoom(n.loop.Now(), &r.sizeLimit, r.hasJustMoved(), clients) {
 					affectedRooms = append(affectedRooms, r)
 				}

@@ -39,6 +39,8 @@ type beaconProof struct {
 	standbySilenceTime, departureTime eventloop.Time
 	// unknownSender is a member that has resumed and that the replica lacks, or 0.
 	unknownSender protocol.MemberID
+	// senderCount is that of the latest proof, and sizes the next.
+	senderCount int
 }
 
 // UpdateBeaconProof rests on two facts. A standby that has taken the room says so before its
@@ -70,10 +72,10 @@ func (s *Section) UpdateBeaconProof() {
 	if !s.mayBeClaimedElsewhere() {
 		state.rosterTerm.Extend(proofTime, beacon.MaxProofGap)
 	}
-	if !slices.ContainsFunc(s.members.ListValues(), func(m *Member) bool { return m.state.Session.HasBeacon }) {
+	if !s.hasMember(func(m *Member) bool { return m.state.Session.HasBeacon }) {
 		return
 	}
-	for _, m := range s.members.ListValues() {
+	for m := range s.members.IterateValues() {
 		m.detectOwnOutage()
 		m.replaceSessionIfRestartFailed()
 		m.probeAbsence()
@@ -119,7 +121,8 @@ func (s *Section) sendBeaconProof() {
 			proof.Ownership = append(proof.Ownership, link.InputTerm)
 		}
 	}
-	for _, m := range s.members.ListValues() {
+	proof.Senders = slices.Grow(proof.Senders, state.senderCount)
+	for m := range s.members.IterateValues() {
 		publishing := m.state.GetEffectiveRecord().Publishing
 		if publishing != (protocol.Publishing{}) && m.state.Record.Rights.CanPublish &&
 			(m.isMediaExpected() || m.isReturnAwaited()) {
@@ -134,6 +137,7 @@ func (s *Section) sendBeaconProof() {
 			proof.Senders = append(proof.Senders, sender)
 		}
 	}
+	state.senderCount = len(proof.Senders)
 	if service := s.service; service.Loop.Now().Sub(state.rosterTerm.End) >= rosterReadInterval && !s.mayBeSuperseded() &&
 		!s.mayBeClaimedElsewhere() {
 		proof.UnmovedRosterTime = min(state.clusterTerm.End, service.gatewayInputTime.Add(claimDelay))
