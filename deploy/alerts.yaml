@@ -36,13 +36,9 @@ groups:
         labels: {severity: warning}
       - alert: SteadycallStoreWithoutRedundancy
         # Fewer ready members than one beyond a majority: 3 of 3, or 4 of 5. A member that is down exports no size.
-        # Release 7f5a4ee exports no steadycall_store_members; there the size is that of the voters or of the scraped members.
         expr: >-
           (count(steadycall_ready == 1 and steadycall_store_voters) or vector(0))
-          < floor((
-            max(steadycall_store_members) or max(steadycall_store_voters or count(steadycall_store_voters))
-            or max(last_over_time(steadycall_store_members[1h])) or max(last_over_time(steadycall_store_voters[1h]))
-          ) / 2) + 2
+          < floor((max(steadycall_store_members) or max(last_over_time(steadycall_store_members[1h]))) / 2) + 2
         for: 2m
         labels: {severity: critical}
       - alert: SteadycallStoreFull

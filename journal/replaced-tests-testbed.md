@@ -9,4 +9,4 @@ No earlier test was replaced or deleted.
 
 `TestLoadEmulatesGrayFailures/packet-loss` required an audio loss of 15% under a packet loss of 80%, and failed once with 9.8%. The fault had worked: video stalled for 70% of the time.
 The test was wrong, because the audio loss after redundancy and resends measures the product's repair and not the fault. It now requires a video stall of 15% and a quality under 15%.
-A model that did not write the change agreed that the old assertion was wrong, and found that a much smaller share of loss might pass the new one. Its quality limit is adopted. Its stall limit of 50% is not, since 20 runs gave 35 to 83%. A count of the dropped packets in `load` is still missing.
+A model that did not write the change agreed that the old assertion was wrong, and found that a much smaller share of loss might pass the new one. Its quality limit is adopted. Its stall limit of 50% is not, since 20 runs gave 35 to 83%. `TestPacketLossDropsItsShareOfWhatItsNodeSends` now counts the dropped packets.

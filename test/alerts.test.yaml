@@ -6,10 +6,13 @@ tests:
     input_series:
       - {series: 'steadycall_ready{instance="0"}', values: 1x20}
       - {series: 'steadycall_store_voters{instance="0"}', values: 3x20}
+      - {series: 'steadycall_store_members{instance="0"}', values: 3x20}
       - {series: 'steadycall_ready{instance="1"}', values: 1x20}
       - {series: 'steadycall_store_voters{instance="1"}', values: 3x20}
+      - {series: 'steadycall_store_members{instance="1"}', values: 3x20}
       - {series: 'steadycall_ready{instance="2"}', values: 1x20}
       - {series: 'steadycall_store_voters{instance="2"}', values: 3x20}
+      - {series: 'steadycall_store_members{instance="2"}', values: 3x20}
       - {series: 'etcd_disk_wal_fsync_duration_seconds_bucket{le="0.032"}', values: 0+100x20}
       - {series: 'etcd_disk_wal_fsync_duration_seconds_bucket{le="0.128"}', values: 0+100x20}
       - {series: 'etcd_disk_wal_fsync_duration_seconds_bucket{le="+Inf"}', values: 0+100x20}
@@ -71,14 +74,19 @@ tests:
     input_series:
       - {series: 'steadycall_ready{instance="0"}', values: 1x20}
       - {series: 'steadycall_store_voters{instance="0"}', values: 5x20}
+      - {series: 'steadycall_store_members{instance="0"}', values: 5x20}
       - {series: 'steadycall_ready{instance="1"}', values: 1x20}
       - {series: 'steadycall_store_voters{instance="1"}', values: 5x20}
+      - {series: 'steadycall_store_members{instance="1"}', values: 5x20}
       - {series: 'steadycall_ready{instance="2"}', values: 1x20}
       - {series: 'steadycall_store_voters{instance="2"}', values: 5x20}
+      - {series: 'steadycall_store_members{instance="2"}', values: 5x20}
       - {series: 'steadycall_ready{instance="3"}', values: 1x20}
       - {series: 'steadycall_store_voters{instance="3"}', values: 5x20}
+      - {series: 'steadycall_store_members{instance="3"}', values: 5x20}
       - {series: 'steadycall_ready{instance="4"}', values: 1x5 stale}
       - {series: 'steadycall_store_voters{instance="4"}', values: 5x5 stale}
+      - {series: 'steadycall_store_members{instance="4"}', values: 5x5 stale}
     promql_expr_test:
       - expr: group by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
@@ -88,10 +96,13 @@ tests:
     input_series:
       - {series: 'steadycall_ready{instance="0"}', values: 1x20}
       - {series: 'steadycall_store_voters{instance="0"}', values: 3x20}
+      - {series: 'steadycall_store_members{instance="0"}', values: 3x20}
       - {series: 'steadycall_ready{instance="1"}', values: 1x20}
       - {series: 'steadycall_store_voters{instance="1"}', values: 3x20}
+      - {series: 'steadycall_store_members{instance="1"}', values: 3x20}
       - {series: 'steadycall_ready{instance="2"}', values: 1x5 stale}
       - {series: 'steadycall_store_voters{instance="2"}', values: 3x5 stale}
+      - {series: 'steadycall_store_members{instance="2"}', values: 3x5 stale}
     promql_expr_test:
       - expr: group by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
@@ -101,14 +112,19 @@ tests:
     input_series:
       - {series: 'steadycall_ready{instance="0"}', values: 1x20}
       - {series: 'steadycall_store_voters{instance="0"}', values: 5x20}
+      - {series: 'steadycall_store_members{instance="0"}', values: 5x20}
       - {series: 'steadycall_ready{instance="1"}', values: 1x20}
       - {series: 'steadycall_store_voters{instance="1"}', values: 5x20}
+      - {series: 'steadycall_store_members{instance="1"}', values: 5x20}
       - {series: 'steadycall_ready{instance="2"}', values: 1x20}
       - {series: 'steadycall_store_voters{instance="2"}', values: 5x20}
+      - {series: 'steadycall_store_members{instance="2"}', values: 5x20}
       - {series: 'steadycall_ready{instance="3"}', values: 1x5 stale}
       - {series: 'steadycall_store_voters{instance="3"}', values: 5x5 stale}
+      - {series: 'steadycall_store_members{instance="3"}', values: 5x5 stale}
       - {series: 'steadycall_ready{instance="4"}', values: 1x5 stale}
       - {series: 'steadycall_store_voters{instance="4"}', values: 5x5 stale}
+      - {series: 'steadycall_store_members{instance="4"}', values: 5x5 stale}
     promql_expr_test:
       - expr: group by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
@@ -129,19 +145,24 @@ tests:
       - expr: group by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples: [{labels: '{alertname="SteadycallStoreWithoutRedundancy"}', value: 1}]
-  - name: 3 voters of 5 store members of 7f5a4ee, the others waiting
+  - name: 3 voters of 5 store members, the others waiting
     interval: 1m
     input_series:
       - {series: 'steadycall_ready{instance="0"}', values: 1x20}
       - {series: 'steadycall_store_voters{instance="0"}', values: 3x20}
+      - {series: 'steadycall_store_members{instance="0"}', values: 5x20}
       - {series: 'steadycall_ready{instance="1"}', values: 1x20}
       - {series: 'steadycall_store_voters{instance="1"}', values: 3x20}
+      - {series: 'steadycall_store_members{instance="1"}', values: 5x20}
       - {series: 'steadycall_ready{instance="2"}', values: 1x20}
       - {series: 'steadycall_store_voters{instance="2"}', values: 3x20}
+      - {series: 'steadycall_store_members{instance="2"}', values: 5x20}
       - {series: 'steadycall_ready{instance="3"}', values: 0x20}
       - {series: 'steadycall_store_voters{instance="3"}', values: 0x20}
+      - {series: 'steadycall_store_members{instance="3"}', values: 5x20}
       - {series: 'steadycall_ready{instance="4"}', values: 0x20}
       - {series: 'steadycall_store_voters{instance="4"}', values: 0x20}
+      - {series: 'steadycall_store_members{instance="4"}', values: 5x20}
     promql_expr_test:
       - expr: group by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
@@ -151,10 +172,13 @@ tests:
     input_series:
       - {series: 'steadycall_ready{instance="0"}', values: 0x20}
       - {series: 'steadycall_store_voters{instance="0"}', values: 3x20}
+      - {series: 'steadycall_store_members{instance="0"}', values: 3x20}
       - {series: 'steadycall_ready{instance="1"}', values: 0x20}
       - {series: 'steadycall_store_voters{instance="1"}', values: 3x20}
+      - {series: 'steadycall_store_members{instance="1"}', values: 3x20}
       - {series: 'steadycall_ready{instance="2"}', values: 0x20}
       - {series: 'steadycall_store_voters{instance="2"}', values: 3x20}
+      - {series: 'steadycall_store_members{instance="2"}', values: 3x20}
     promql_expr_test:
       - expr: group by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
@@ -164,10 +188,13 @@ tests:
     input_series:
       - {series: 'steadycall_ready{instance="0"}', values: 1x5 stale}
       - {series: 'steadycall_store_voters{instance="0"}', values: 3x5 stale}
+      - {series: 'steadycall_store_members{instance="0"}', values: 3x5 stale}
       - {series: 'steadycall_ready{instance="1"}', values: 1x5 stale}
       - {series: 'steadycall_store_voters{instance="1"}', values: 3x5 stale}
+      - {series: 'steadycall_store_members{instance="1"}', values: 3x5 stale}
       - {series: 'steadycall_ready{instance="2"}', values: 1x5 stale}
       - {series: 'steadycall_store_voters{instance="2"}', values: 3x5 stale}
+      - {series: 'steadycall_store_members{instance="2"}', values: 3x5 stale}
     promql_expr_test:
       - expr: group by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m

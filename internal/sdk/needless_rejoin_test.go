@@ -110,7 +110,7 @@ func TestOwnerFollowsNetworkChangeOfClientThatSendsNoMedia(t *testing.T) {
 func TestMemberWithoutTheRightToSubscribeExpectsNoAudio(t *testing.T) {
 	for _, isSpeakerMissing := range []bool{false, true} {
 		t.Run(fmt.Sprintf("speaker missing %t", isSpeakerMissing), func(t *testing.T) {
-			c := prepareCall(t, true)
+			c := prepareCall(t)
 			c.lacksSubscribeRight = true
 			c.connectClient()
 			sender := c.addSender(protocol.Publishing{Microphone: true})

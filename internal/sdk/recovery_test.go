@@ -33,7 +33,7 @@ func (c *call) addSender(publishing protocol.Publishing) *call {
 func (c *call) connectSender(publishing protocol.Publishing) *call {
 	index := len(c.owner.calls) - 1
 	sender := &call{
-		fixture: newFixtureOnLoop(c.t, c.loop, c.random), memberID: senderID + protocol.MemberID(index), owner: c.owner, standby: c.standby, hasBeacon: true,
+		fixture: newFixtureOnLoop(c.t, c.loop, c.random), memberID: senderID + protocol.MemberID(index), owner: c.owner, standby: c.standby,
 		clientAddress: netip.AddrPortFrom(netip.MustParseAddr("192.0.2.10"), uint16(10+index)), random: c.random,
 	}
 	sender.acknowledgeJoin()

@@ -41,7 +41,6 @@ type call struct {
 	owner, standby *testNode
 	generations    []mediaplane.ICEGeneration
 	clientAddress  netip.AddrPort
-	hasBeacon      bool
 	subscription   protocol.Subscription
 	audioLevel     uint8
 	audioTimer     *eventloop.Timer
@@ -52,18 +51,16 @@ type call struct {
 	lacksSubscribeRight bool
 }
 
-func newCall(t *testing.T) *call { return startCall(t, true) }
-
-func startCall(t *testing.T, hasBeacon bool) *call {
-	c := prepareCall(t, hasBeacon)
+func newCall(t *testing.T) *call {
+	c := prepareCall(t)
 	c.connectClient()
 	return c
 }
 
 // prepareCall starts the nodes, and connects no client.
-func prepareCall(t *testing.T, hasBeacon bool) *call {
+func prepareCall(t *testing.T) *call {
 	c := &call{
-		fixture: newJoinedFixture(t), memberID: ownID, hasBeacon: hasBeacon,
+		fixture: newJoinedFixture(t), memberID: ownID,
 		clientAddress: netip.MustParseAddrPort("192.0.2.9:9"), random: rand.New(rand.NewPCG(3, 4)),
 	}
 	c.owner, c.standby = c.newNode(1), c.newNode(2)
@@ -133,7 +130,7 @@ func (c *call) sendOffer(nodes ...*testNode) {
 	generation.LocalUsername, generation.LocalPassword = ice.NewCredentials(c.random)
 	config := sdp.OfferConfig{
 		Transport: sdp.Transport{Username: generation.LocalUsername, Password: generation.LocalPassword, Fingerprint: c.owner.suite.GetFingerprint()},
-		SessionID: 1, Generation: generation.Generation, Epoch: 1, VideoSlots: protocol.DefaultVideoSlots, HasBeacon: c.hasBeacon,
+		SessionID: 1, Generation: generation.Generation, Epoch: 1, VideoSlots: protocol.DefaultVideoSlots, HasBeacon: true,
 	}
 	for _, node := range nodes {
 		config.Nodes = append(config.Nodes, sdp.Node{Epoch: node.room.Epoch, Candidates: []ice.Candidate{{Address: node.address, Protocol: ice.ProtocolUDP}}})
@@ -143,7 +140,7 @@ func (c *call) sendOffer(nodes ...*testNode) {
 		config.Epoch = 2
 		offer.Standby = &protocol.StandbyOffer{Epoch: 2, SDP: sdp.BuildOffer(config), Addresses: []string{c.standby.address.String()}}
 	}
-	if c.hasBeacon && len(nodes) > 1 {
+	if len(nodes) > 1 {
 		offer.IsFragment, offer.SDP, offer.Standby.SDP = true, sdp.BuildFragment(config.Transport, config.Nodes), ""
 	}
 	c.receive(protocol.ServerMessage{Offer: offer})
@@ -160,7 +157,7 @@ func (c *call) putSession(nodes ...*testNode) {
 			Key: mediaplane.SessionKey{Room: node.room, MemberID: c.memberID, SessionID: 1}, VideoSlots: protocol.DefaultVideoSlots,
 			Rights: protocol.Rights{CanPublish: true, CanSubscribe: !c.lacksSubscribeRight}, Publishing: c.client.publishing, Subscription: c.subscription,
 			ICE: c.generations, RemoteFingerprint: c.client.environment.Crypto.GetFingerprint(), Replica: c.owner.replicas[c.memberID],
-			Capabilities: profile.Capabilities{HasBeacon: c.hasBeacon}, RejoinCount: c.getRejoinRequestCount(),
+			Capabilities: profile.Capabilities{HasBeacon: true}, RejoinCount: c.getRejoinRequestCount(),
 		})
 	}
 }
@@ -327,23 +324,4 @@ func TestOfferOfEarlierOwnerCausesRejoinOnlyAfterJoinedAndWithoutMedia(t *testin
 	c.loop.RunFor(probeInterval + 100*time.Millisecond)
 	c.receive(offer)
 	expectEqual(t, "rejoin requests", 1, c.getRejoinRequestCount())
-}
-
-func TestSessionWithoutBeaconRejoinsOnlyWhenPacketsStop(t *testing.T) {
-	c := startCall(t, false)
-	c.runWithHeartbeats(10*time.Second, true)
-	expectEqual(t, "early rejoin requests", 0, c.getRejoinRequestCount())
-	c.owner.isStopped = true
-	c.runWithHeartbeats(time.Second, true)
-	expectEqual(t, "rejoin requests", 1, c.getRejoinRequestCount())
-}
-
-func TestOwnerWithoutBeaconReplacesSessionThatHasOne(t *testing.T) {
-	c := newCall(t)
-	answer := c.client.session.answer
-	config := sdp.OfferConfig{Transport: c.client.session.description.Transport, Epoch: 2, VideoSlots: protocol.DefaultVideoSlots}
-	c.receive(protocol.ServerMessage{Offer: &protocol.Offer{SessionID: 1, Generation: 103, Epoch: 2, SDP: sdp.BuildOffer(config)}})
-	expectEqual(t, "answer", answer, c.client.session.answer)
-	requests := getSent(c.fixture, func(message *protocol.ClientMessage) *protocol.Rejoin { return message.Rejoin })
-	expectEqual(t, "request", protocol.Rejoin{SessionID: 1, Reason: string(RejoinOwnerLost)}, requests[0])
 }

@@ -15,11 +15,11 @@ const TILE = /** @type {const} */ ({ memberId: 2, source: 'camera', slot: 0 });
 const getSsrc = (/** @type {number} */ epoch, /** @type {number} */ offset) => 2 ** 28 + 128 * epoch + offset;
 const formatCredentials = (/** @type {number} */ generation) => `a=ice-ufrag:u${generation}\r\na=ice-pwd:$&\r\n`;
 const formatCandidate = (/** @type {number} */ port) => `a=candidate:1 1 udp 1 127.0.0.1 ${port} typ host\r\n`;
-const formatSdp = (/** @type {number} */ generation, /** @type {number} */ epoch, hasBeacon = true) =>
+const formatSdp = (/** @type {number} */ generation, /** @type {number} */ epoch) =>
   `o=- 1 ${generation + epoch} IN\r\n${formatCredentials(generation)}m=audio\r\n${formatCandidate(epoch)}` +
-  (hasBeacon ? `m=audio\r\na=msid:beacon beacon\r\na=ssrc:${getSsrc(epoch, 15)} cname:beacon\r\n` : '');
+  `m=audio\r\na=msid:beacon beacon\r\na=ssrc:${getSsrc(epoch, 15)} cname:beacon\r\n`;
 
-/** @typedef {{hasWorker?: boolean, hasTransform?: boolean, hasBeacon?: boolean, isHidden?: boolean}} Environment */
+/** @typedef {{hasWorker?: boolean, hasTransform?: boolean, isHidden?: boolean}} Environment */
 
 /** @type {Record<string, Environment>} */
 const ENVIRONMENTS = {
@@ -76,7 +76,7 @@ class Listener {
    * @param {TestContext} context
    * @param {Environment} environment
    */
-  static async start(context, { hasWorker = true, hasTransform = true, hasBeacon = true, isHidden = false } = {}) {
+  static async start(context, { hasWorker = true, hasTransform = true, isHidden = false } = {}) {
     const listener = new Listener();
     listener.#installGlobals(context, hasWorker, hasTransform, isHidden);
     const { supervisor } = listener;
@@ -85,7 +85,7 @@ class Listener {
     listener.setSpeech(true);
     const standby = { epoch: 2, addresses: ['127.0.0.1:2'] };
     supervisor.handleMessage({
-      offer: { sessionId: 1, generation: 1, epoch: 1, sdp: formatSdp(1, 1, hasBeacon), standby },
+      offer: { sessionId: 1, generation: 1, epoch: 1, sdp: formatSdp(1, 1), standby },
     });
     await listener.runFor(5000);
     assert.deepEqual(listener.requests, []);
@@ -216,7 +216,7 @@ class Listener {
   };
 }
 
-for (const [name, environment] of Object.entries({ ...ENVIRONMENTS, 'on an older node': { hasBeacon: false } })) {
+for (const [name, environment] of Object.entries(ENVIRONMENTS)) {
   test(`${name}, a silence is followed by a request within 1 s, although the owner is reported alive`, async (context) => {
     for (const phaseMs of [0, 30, 60, 90]) {
       const listener = await Listener.start(context, environment);
@@ -458,14 +458,6 @@ test('a failed peer connection is replaced at once, without an ICE restart', asy
   assert.ok(listener.requests.every(({ keepSession }) => !keepSession));
 });
 
-test("an older node's offer for a session with a beacon is refused for a new session", async (context) => {
-  const listener = await Listener.start(context);
-  listener.supervisor.handleMessage({ offer: { sessionId: 1, generation: 2, epoch: 2, sdp: formatSdp(2, 2, false) } });
-  await listener.runFor(100);
-  assert.deepEqual(listener.connection.remoteSdps, [formatSdp(1, 1)]);
-  assert.deepEqual(listener.requests, [{ sessionId: 1, reason: 'session-replaced', keepSession: false, time: 5000 }]);
-});
-
 test('closing stops the worker and every request', async (context) => {
   const listener = await Listener.start(context);
   listener.supervisor.close();
@@ -496,7 +488,7 @@ test('sessions that do not connect cause one error', async (context) => {
   // No further connection reports its state or its tracks.
   context.mock.method(FakeConnection.prototype, 'dispatchEvent', () => true);
   for (const [index, expectedCodes] of [[], [], ['media-unreachable'], ['media-unreachable']].entries()) {
-    const offer = { sessionId: 2 + index, generation: 1, epoch: 1, sdp: formatSdp(1, 1, true) };
+    const offer = { sessionId: 2 + index, generation: 1, epoch: 1, sdp: formatSdp(1, 1) };
     listener.supervisor.handleMessage({ offer });
     assert.deepEqual(errorCodes, expectedCodes);
     await listener.runFor(3000);

@@ -19,8 +19,7 @@ for (const { name, end, events, expected } of cases) {
     });
     /** @type {Record<string, (event: any) => void>} */
     const handlers = {
-      session: () => watchdog.handleSessionStart(now, true),
-      'legacy-session': () => watchdog.handleSessionStart(now, false),
+      session: () => watchdog.handleSessionStart(now),
       subscribe: () => watchdog.handleSubscription(now),
       message: () => watchdog.handleGatewayMessage(now),
       restart: () => watchdog.handleRestart(now),

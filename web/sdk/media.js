@@ -10,7 +10,6 @@ import { BeaconEstimator, listTileSlots } from './beacon.js';
 import { SteadycallError } from './errors.js';
 import { PathMonitor, SAMPLE_INTERVAL_MS } from './path-monitor.js';
 import { FIRST_SSRC, SSRCS_PER_EPOCH } from './protocol.js';
-import { hasBeaconSection } from './sdp.js';
 import { MediaSession } from './session.js';
 import { isFromLiveOwner, PROBE_INTERVAL_MS, REPLY_TIMEOUT_MS } from './signalling.js';
 import { Watchdog } from './watchdog.js';
@@ -58,8 +57,7 @@ export class MediaSupervisor {
   #session;
   /** @type {PathMonitor | undefined} That of #session. */
   #monitor;
-  /** Whether the session has a beacon, and whether this page can read it. */
-  #hasBeacon = false;
+  /** Whether this page can read the session's beacon. */
   #isReadingBeacons = false;
   #packetTime = 0;
   /** False while #packetTime is that of the session's first offer. */
@@ -178,9 +176,6 @@ export class MediaSupervisor {
     const now = performance.now();
     const isComplete = Boolean(offer.sdp) && !offer.fragment;
     if (offer.sessionId === this.#session?.id) {
-      // A node without beacons has taken over, and a peer connection cannot lose an m-line.
-      if (isComplete && this.#hasBeacon && !hasBeaconSection(offer.sdp))
-        return this.#watchdog.handleFailure(now, 'session-replaced');
       this.#watchdog.handleRestart(now);
     } else if (isComplete && offer.sessionId > (this.#session?.id ?? 0)) {
       if (this.#session) this.#watchdog.handleFailure(now, 'session-replaced');
@@ -247,11 +242,10 @@ export class MediaSupervisor {
     this.provideSlots();
     this.#monitor = monitor;
     this.#confirmedEpoch = epoch;
-    this.#hasBeacon = hasBeaconSection(sdp);
     this.#isReadingBeacons = false;
     this.#packetTime = performance.now();
     this.#hasPacket = false;
-    watchdog.handleSessionStart(this.#packetTime, this.#hasBeacon);
+    watchdog.handleSessionStart(this.#packetTime);
     void this.#runSampleLoop(session, monitor, worker);
   }
 
@@ -271,7 +265,7 @@ export class MediaSupervisor {
   }
 
   /**
-   * Without beacons the samples are the only evidence, so the watchdog is polled after each, as of its time.
+   * Without readable beacons the samples are the only evidence, so the watchdog is polled after each, as of its time.
    * @param {MediaSession} session
    * @param {PathMonitor} monitor
    * @param {WatchdogWorker} worker
@@ -294,12 +288,11 @@ export class MediaSupervisor {
 
   /**
    * Follows a sample with new packets, the last of which may be as old as the sample interval.
-   * @param {MediaSession} session Its beacon is absent or unreadable.
+   * @param {MediaSession} session Its beacon is unreadable.
    * @param {PathMonitor} monitor
    */
   #raiseWatermarks(session, monitor) {
     const now = performance.now();
-    if (!this.#hasBeacon) return this.#watchdog.handleConnectivity(now - SAMPLE_INTERVAL_MS);
     const ssrc = FIRST_SSRC + session.appliedEpoch * SSRCS_PER_EPOCH;
     const beacon = this.#estimator.estimateBeacon(now, SAMPLE_INTERVAL_MS);
     this.#watchdog.handleBeacon(now, ssrc, beacon, monitor.getReception(now, ssrc, beacon));

@@ -35,7 +35,6 @@ const DOWNLINK_STALL_TIMEOUT_MS = 600;
 export class Watchdog {
   #output;
   #isConnected = false;
-  #hasBeacon = false;
   #connectDeadline = Infinity;
   #audioWatermark = 0;
   #videoWatermark = 0;
@@ -83,10 +82,8 @@ export class Watchdog {
   /**
    * Takes the first offer of a session.
    * @param {number} now
-   * @param {boolean} hasBeacon A node that offers no beacon replaces the session at each request.
    */
-  handleSessionStart(now, hasBeacon) {
-    this.#hasBeacon = hasBeacon;
+  handleSessionStart(now) {
     this.#isConnected = this.#needsNewSession = this.#hasRestartTimedOut = false;
     this.#lastBeacon.ssrc = 0;
     this.#connectDeadline = this.#retryTime = now + (CONNECT_TIMEOUT_MS << Math.max(this.#backoffShift - 1, 0));
@@ -107,12 +104,12 @@ export class Watchdog {
 
   /**
    * Raises both watermarks to `now`, or to the offer of a rejoin's new session. Call it when the
-   * handshake completes, and for each packet of a session that has no beacon.
+   * handshake completes.
    * @param {number} now
    */
   handleConnectivity(now) {
     let watermark = now;
-    if (!this.#isConnected && this.isRejoining && this.#hasBeacon) {
+    if (!this.#isConnected && this.isRejoining) {
       watermark = this.#offerTime ?? -Infinity;
       this.#retryTime = Math.max(this.#retryTime, now + RETRY_TIMEOUT_MS);
     }
@@ -223,12 +220,12 @@ export class Watchdog {
       this.#sendRequest(now);
     } else if (isAttached && now >= this.#retryTime) {
       if (this.#offerTime !== undefined && !hasMedia) {
-        this.#hasRestartTimedOut = this.#isConnected && this.#hasBeacon;
+        this.#hasRestartTimedOut = this.#isConnected;
         this.#needsNewSession = true;
         this.#backoffShift = Math.min(this.#backoffShift + 1, MAX_BACKOFF_SHIFT);
       }
       this.#sendRequest(now);
-    } else if (this.#hasBeacon && now - (this.#lastOfferTime ?? now) >= AUDIO_TIMEOUT_MS) {
+    } else if (now - (this.#lastOfferTime ?? now) >= AUDIO_TIMEOUT_MS) {
       this.#repeatRequest();
     }
   }

@@ -15,7 +15,7 @@ func TestRejoinEndsWhenASuspendedOwnerContinues(t *testing.T) {
 	const suspensionEndMillis = suspensionStartMillis + suspensionMillis
 	run := &vectorRun{}
 	watchdog := New(run)
-	watchdog.HandleSessionStart(convertMillis(&run.millis), true)
+	watchdog.HandleSessionStart(convertMillis(&run.millis))
 	watchdog.HandleConnectivity(convertMillis(&run.millis))
 	for nodeMillis, answeredCount := uint32(0), 0; run.millis < suspensionEndMillis+2000; run.millis += 100 {
 		now := convertMillis(&run.millis)

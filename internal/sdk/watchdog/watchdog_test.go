@@ -51,8 +51,8 @@ func (r *vectorRun) SendRejoin(_ Cause, keepsSession bool) {
 
 func (r *vectorRun) applyEvent(t *testing.T, event *vectorEvent) {
 	switch now := convertMillis(&r.millis); event.Event {
-	case "session", "legacy-session":
-		r.watchdog.HandleSessionStart(now, event.Event == "session")
+	case "session":
+		r.watchdog.HandleSessionStart(now)
 	case "restart":
 		r.watchdog.HandleRestart(now)
 	case "connectivity":

@@ -28,7 +28,7 @@ type Result struct {
 	Lag          Lag
 	// Cost is nil for an existing cluster.
 	Cost *report.Cost
-	// The digests and Parts are set for an existing cluster. ParameterDigest is 0 in the records of commit 7f5a4ee.
+	// The digests and Parts are set for an existing cluster.
 	PlanDigest, ParameterDigest uint64
 	Parts                       []Part
 }

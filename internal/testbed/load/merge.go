@@ -77,7 +77,7 @@ func MergeFiles(plan *scenario.Plan, paths []string) (*Result, error) {
 			return nil, err
 		}
 		switch shard := result.Parts[0].Shard; {
-		case result.PlanDigest != merged.PlanDigest, result.ParameterDigest != 0 && result.ParameterDigest != merged.ParameterDigest:
+		case result.PlanDigest != merged.PlanDigest, result.ParameterDigest != merged.ParameterDigest:
 			return nil, fmt.Errorf("%s comes from another plan: pass the scenario, --seed, --scale, --duration, --no-video and --no-faults of its run", path)
 		case max(1, shard.Count) != len(paths):
 			return nil, fmt.Errorf("%s holds shard %s, but %d files were given", path, &shard, len(paths))

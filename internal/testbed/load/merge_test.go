@@ -39,11 +39,4 @@ faults: [{at: 2s, action: rebind, target: "client:random"}, {at: 3s, action: kil
 	if _, err := MergeFiles(buildPlan(strings.Replace(text, "kill", "pause", 1)), []string{path}); err != nil {
 		t.Errorf("another server fault, which no shard injects: expected no error, actual %v", err)
 	}
-	result.ParameterDigest = 0
-	if err := harness.WriteFile(path, result.Encode); err != nil {
-		t.Fatal(err)
-	}
-	if _, err := MergeFiles(plan, []string{path}); err != nil {
-		t.Errorf("records without ParameterDigest: expected no error, actual %v", err)
-	}
 }
