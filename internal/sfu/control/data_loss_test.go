@@ -158,6 +158,23 @@ func TestLossOfEveryCopyOfAMessageIsReported(t *testing.T) {
 	}
 }
 
+func TestLostMessageOfASenderWhoseJoinWasLostIsReported(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{})
+	receiver := c.StartRoom(room, 1)[0]
+	receiver.IsOffline = true
+	owner, _ := c.GetRoles(room)
+	owner.SetBlockedPeers(c.ListStandbys(room)...)
+	sender := c.NewClient(room).Start()
+	c.WaitUntil(100*time.Millisecond, "the sender has joined", sender.IsAttached)
+	checkDataTexts(t, sendNumberedData(c, sender, "lost ", 1, 50*time.Millisecond), sender)
+	loseStoreWithOwner(c)
+	receiver.IsOffline = false
+	c.Loop.RunFor(3 * time.Second)
+	checkDataTexts(t, nil, receiver)
+	checkDataGapCount(t, 1, receiver)
+}
+
 func TestMemberThatVanishesAfterShowingItsPositionCausesNoGap(t *testing.T) {
 	for messageCount := range 2 {
 		t.Run(fmt.Sprint(messageCount, " messages"), func(t *testing.T) {

@@ -113,5 +113,13 @@ func (m *Mirror) ListFragments(position uint64, maxBytes int) (fragments []wire.
 	return fragments, m.endPosition
 }
 
+// FindLastIndex returns the highest index that a key covers, or 0.
+func (m *Mirror) FindLastIndex() (index uint64) {
+	for _, key := range m.stream {
+		index = max(index, key.LastIndex)
+	}
+	return index
+}
+
 // IsEmpty reports whether m has no key.
 func (m *Mirror) IsEmpty() bool { return len(m.stream) == 0 }

@@ -51,6 +51,14 @@ func NewPayloads(peers *Peers, retirements Retirements, isHeld func(room string)
 	return p
 }
 
+// FindMirroredIndex returns the highest index of which the node has a committed key of room, or 0.
+func (p *Payloads) FindMirroredIndex(room string) uint64 {
+	if cache := p.caches[room]; cache != nil {
+		return cache.Mirror.FindLastIndex()
+	}
+	return 0
+}
+
 // Clear discards the data messages of every room.
 func (p *Payloads) Clear() { clear(p.caches) }
 

@@ -35,7 +35,7 @@ func (r *Room) handleAttach(a *attachment) {
 		if r.findLeave(request) == nil {
 			r.writer.StageHeader()
 		}
-		r.writer.RunAfterCommit(func() { a.Refuse(r.newLeftError(request)) })
+		r.writer.RunAfterCommit(func() { a.refuseFormerMember(r.newLeftError(request)) })
 		return
 	}
 	id := r.writer.Staged.FindRequest(request.Identity, request.RequestID)

@@ -151,10 +151,15 @@ func (m *Member) closeForRetry(delay time.Duration, cause string) {
 
 // runAfterOwnData calls callback once the member's accepted messages have committed.
 func (m *Member) runAfterOwnData(callback func()) {
-	if data := &m.room.data; data.isOpen {
-		m.runAfterAcceptedData(callback)
+	m.room.runAfterDataLoad(func() { m.runAfterAcceptedData(callback) })
+}
+
+// runAfterDataLoad calls callback once the log is loaded, and has the messages that arrived before.
+func (r *Room) runAfterDataLoad(callback func()) {
+	if r.data.isOpen {
+		callback()
 	} else {
-		data.deferred = append(data.deferred, func() { m.runAfterAcceptedData(callback) })
+		r.data.deferred = append(r.data.deferred, callback)
 	}
 }
 

@@ -1,6 +1,10 @@
 package room
 
-import "github.com/curvato/steadycall/protocol"
+import (
+	"slices"
+
+	"github.com/curvato/steadycall/protocol"
+)
 
 // A message is lost if it reached no standby, and its owner was lost with the store. No server then knows that it
 // existed, but its sender has seen its index. So the members' positions decide whether the room is told of a gap.
@@ -36,15 +40,30 @@ func (r *Room) handleKnownPosition(id protocol.MemberID) {
 	}
 }
 
-// handleUnknownPosition takes a member that has seen such a message, or claims to. Only one that joined before the
-// store's latest loss is believed.
+// handleUnknownPosition takes a member that has seen such a message, or claims to.
 func (m *Member) handleUnknownPosition() {
-	r, record := m.room, &m.state.Record
-	current := r.service.config.GetGeneration()
-	hasJoinedBeforeLoss := current.CheckToken(record.Token) != nil
-	if r.data.loss.unverified[record.ID] || hasJoinedBeforeLoss && r.data.loss.generationID != current.ID {
+	if r := m.room; r.data.loss.unverified[m.state.Record.ID] || m.mayLackMessages() {
 		r.appendLoss()
 	}
+}
+
+// mayLackMessages reports whether the member joined before the store's latest loss, of which this owner has not told.
+func (m *Member) mayLackMessages() bool {
+	current := m.room.service.config.GetGeneration()
+	return current.CheckToken(m.state.Record.Token) != nil && m.room.data.loss.generationID != current.ID
+}
+
+// refuseFormerMember sends refusal. A member whose join was lost may be the only one to have seen a lost message.
+func (a *attachment) refuseFormerMember(refusal *protocol.Error) {
+	if r := a.room; refusal.LeaveReason == protocol.LeaveRosterLost && !r.isClosed {
+		r.runAfterDataLoad(func() {
+			isKnown := r.data.log.IsKnownIndex(a.Request.Cursor.DataIndex)
+			if !isKnown && slices.ContainsFunc(r.members.ListValues(), (*Member).mayLackMessages) {
+				r.appendLoss()
+			}
+		})
+	}
+	a.Refuse(refusal)
 }
 
 func (r *Room) appendLoss() {

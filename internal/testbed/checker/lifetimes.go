@@ -18,7 +18,7 @@ func checkRoom(run *Run, roommates []*Subject, final *FinalRoster, calls []*APIC
 	room := roommates[0].Room
 	reads := run.omitLostReads(room.Index, listAPIReads(calls))
 	checkRequests(room, calls, verdict)
-	checkMessages(roommates, verdict.messageLossAt, verdict)
+	checkMessages(run, roommates, verdict)
 	if lossAt, isDestroyed := run.DestroyedRooms[room.Index]; isDestroyed && run.ExcusesDestroyedRooms {
 		checkDestroyedRoom(run, roommates, final, lossAt, verdict)
 		return

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -48,6 +49,33 @@ func (r *Run) findTextLossTime() time.Duration {
 		}
 	}
 	return scenario.Forever
+}
+
+// MessageLoss is the destruction at At of the last copy of the messages after HeldIndex, up to LastIndex.
+type MessageLoss struct {
+	At                   time.Duration
+	HeldIndex, LastIndex uint64
+}
+
+// findOwnerLossTime returns the time by which the store was lost and a node had ended, or scenario.Forever.
+func (r *Run) findOwnerLossTime() time.Duration {
+	for _, fault := range r.Faults {
+		if scenario.Action(fault.Action).EndsProcess() && len(fault.ListProcesses("sfu")) > 0 {
+			return max(fault.At, r.FindStoreLossTime())
+		}
+	}
+	return scenario.Forever
+}
+
+// listMessageLosses assumes the worst that the faults allow, unless the simulator has tracked the room's copies.
+func (r *Run) listMessageLosses(roomIndex int) []MessageLoss {
+	if r.ExcusesDestroyedRooms {
+		return r.DestroyedMessages[roomIndex]
+	}
+	if at := r.findOwnerLossTime(); at != scenario.Forever {
+		return []MessageLoss{{At: at, LastIndex: math.MaxUint64}}
+	}
+	return nil
 }
 
 // StoreLoss is a loss of the store at At, after which the highest version of a room in any node was HeldVersion.

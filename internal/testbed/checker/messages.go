@@ -12,6 +12,9 @@ import (
 // messageRetention is how long the servers must be able to replay a data message.
 const messageRetention = 60 * time.Second
 
+// memberTimeout is how long the servers keep a member that has vanished.
+const memberTimeout = 30 * time.Second
+
 // message is one reliable data message, with what all members observed of it.
 type message struct {
 	SentMessage
@@ -41,14 +44,19 @@ func (m *message) isMissingAt(receiver *Subject) bool {
 type messageCheck struct {
 	verdict   *Verdict
 	roommates []*Subject
-	// lossAt is when a committed message may first have lost its last copy, or scenario.Forever.
-	lossAt   time.Duration
-	messages []*message
-	bySender map[string][]*message
+	run       *Run
+	losses    []MessageLoss
+	// textLossAt is when a text outside the store may first have lost its holders, or scenario.Forever.
+	textLossAt time.Duration
+	messages   []*message
+	bySender   map[string][]*message
 }
 
-func checkMessages(roommates []*Subject, lossAt time.Duration, verdict *Verdict) {
-	c := messageCheck{verdict: verdict, roommates: roommates, lossAt: lossAt, bySender: map[string][]*message{}}
+func checkMessages(run *Run, roommates []*Subject, verdict *Verdict) {
+	c := messageCheck{
+		verdict: verdict, roommates: roommates, run: run, bySender: map[string][]*message{},
+		losses: run.listMessageLosses(roommates[0].Room.Index), textLossAt: run.findTextLossTime(),
+	}
 	for _, sender := range roommates {
 		for position, sent := range sender.Record.SentMessages {
 			entry := &message{sent, sender, position + 1, sent.EchoAt, map[*Subject]int{}}
@@ -60,8 +68,9 @@ func checkMessages(roommates []*Subject, lossAt time.Duration, verdict *Verdict)
 	}
 	slices.SortStableFunc(c.messages, func(a, b *message) int { return cmp.Compare(a.Index, b.Index) })
 	c.checkOrder()
+	doubtAt := c.findDoubtTime()
 	for _, receiver := range roommates {
-		c.checkGaps(receiver)
+		c.checkGaps(receiver, doubtAt)
 		c.checkCompleteness(receiver)
 	}
 	c.checkEchoes()
@@ -84,7 +93,8 @@ func (c *messageCheck) collectDeliveries(receiver *Subject) {
 		}
 		entry := sent[delivery.Sequence-1]
 		// A sender repeats a message without an echo, which gets a second index if its entry was lost.
-		mayHaveTwoIndexes := entry.EchoAt >= c.lossAt && entry.sender.hasGapBetween(entry.At, entry.EchoAt)
+		lossAt := c.findLossTime(entry, min(entry.Index, delivery.Index))
+		mayHaveTwoIndexes := lossAt != scenario.Forever && entry.EchoAt >= lossAt
 		switch _, isRepeat := entry.positions[receiver]; {
 		case isRepeat:
 			c.addViolation(receiver, delivery.At, "received %s twice", entry)
@@ -102,11 +112,47 @@ func (c *messageCheck) collectDeliveries(receiver *Subject) {
 	}
 }
 
-// hasGapBetween reports whether s was told of a gap between start and end, or its call ended first.
-func (s *Subject) hasGapBetween(start, end time.Duration) bool {
-	return end == scenario.Forever && !s.isPresentAtEnd || slices.ContainsFunc(s.Record.Deliveries, func(delivery Delivery) bool {
-		return delivery.IsGap && start <= delivery.At && delivery.At <= end
-	})
+// findLossTime returns when entry lost its last copy with index, which is 0 if it is unknown, or scenario.Forever.
+func (c *messageCheck) findLossTime(entry *message, index uint64) time.Duration {
+	for _, loss := range c.losses {
+		if entry.At <= loss.At && (index == 0 || loss.HeldIndex < index && index <= loss.LastIndex) {
+			return loss.At
+		}
+	}
+	return scenario.Forever
+}
+
+// isAvailable reports whether the servers must have had entry until at.
+func (c *messageCheck) isAvailable(entry *message, at time.Duration) bool {
+	return at < min(entry.At+messageRetention, c.textLossAt, c.findLossTime(entry, entry.Index))
+}
+
+// isLossReported reports whether entry was destroyed, and receiver has had the notice that the servers can give. They
+// learn of the loss from a member that has seen entry, or from its sender's timeout, so the gap can be out of position.
+func (c *messageCheck) isLossReported(entry *message, receiver *Subject, lastGapAt time.Duration) bool {
+	lossAt := c.findLossTime(entry, entry.Index)
+	if lossAt == scenario.Forever {
+		return false
+	}
+	return lastGapAt >= lossAt || !entry.sender.isPresentAtEnd && receiver.getWorkingTime(lossAt) < memberTimeout+maxSettledLag
+}
+
+// findDoubtTime returns when the servers may first have lacked a message, or the means to exclude that. Those are gone
+// if the store and a node are lost, and a member who may have sent through that node never gets an answer again.
+func (c *messageCheck) findDoubtTime() time.Duration {
+	doubtAt, ownerLossAt := c.textLossAt, c.run.findOwnerLossTime()
+	for _, loss := range c.losses {
+		doubtAt = min(doubtAt, loss.At)
+	}
+	if destroyedAt, isDestroyed := c.run.DestroyedRooms[c.roommates[0].Room.Index]; isDestroyed && c.run.ExcusesDestroyedRooms {
+		doubtAt = min(doubtAt, destroyedAt)
+	}
+	for _, member := range c.roommates {
+		if history := &member.Record.History; history.LeaveAckAt == scenario.Forever && !member.isPresentAtEnd {
+			doubtAt = min(doubtAt, max(ownerLossAt, member.Record.EndAt))
+		}
+	}
+	return doubtAt
 }
 
 // checkOrder requires each index to name one message, and the indexes of one sender to follow its sequences.
@@ -125,11 +171,11 @@ func (c *messageCheck) checkOrder() {
 	}
 }
 
-// checkGaps allows a gap only from lossAt, or if the receiver's previous delivery is beyond the retention.
-func (c *messageCheck) checkGaps(receiver *Subject) {
+// checkGaps allows a gap only from doubtAt, or if the receiver's previous delivery is beyond the retention.
+func (c *messageCheck) checkGaps(receiver *Subject, doubtAt time.Duration) {
 	previousAt := receiver.Record.History.JoinAckAt
 	for _, delivery := range receiver.Record.Deliveries {
-		if delivery.IsGap && delivery.At < c.lossAt && delivery.At-previousAt < messageRetention {
+		if delivery.IsGap && delivery.At < doubtAt && delivery.At-previousAt < messageRetention {
 			c.addViolation(receiver, delivery.At, "was told of a gap, although every message since %s must be stored", formatTime(previousAt))
 			return
 		}
@@ -139,7 +185,7 @@ func (c *messageCheck) checkGaps(receiver *Subject) {
 	}
 }
 
-// checkCompleteness looks for a committed message that the receiver missed without a notice of a gap.
+// checkCompleteness looks for a committed message that the receiver missed, unless it was unavailable and a gap said so.
 func (c *messageCheck) checkCompleteness(receiver *Subject) {
 	deliveries := receiver.Record.Deliveries
 	lastGapAt, lastIndex, lastSequences := time.Duration(-1), uint64(0), map[string]int{}
@@ -151,7 +197,13 @@ func (c *messageCheck) checkCompleteness(receiver *Subject) {
 		lastSequences[delivery.Sender] = max(lastSequences[delivery.Sender], int(delivery.Sequence))
 	}
 	for _, entry := range c.messages {
-		if entry.committedAt == scenario.Forever || !entry.isMissingAt(receiver) || hasGapAt(deliveries, entry, lastGapAt) {
+		if entry.committedAt == scenario.Forever || !entry.isMissingAt(receiver) {
+			continue
+		}
+		if hasGap, isAvailable := hasGapAt(deliveries, entry, lastGapAt), c.isAvailable(entry, lastGapAt); hasGap && isAvailable {
+			c.addViolation(receiver, entry.committedAt, "was told of a gap in place of %s, which had a copy", entry)
+			return
+		} else if hasGap || c.isLossReported(entry, receiver, lastGapAt) {
 			continue
 		}
 		isSkipped := entry.Index != 0 && entry.Index < lastIndex || entry.sequence < lastSequences[entry.sender.Identity]

@@ -188,10 +188,13 @@ func TestDataMessages(t *testing.T) {
 		r.Records[2].Deliveries = slices.Delete(r.Records[2].Deliveries, position, position+1)
 	}
 	addGap := func(r *Run, position int) { r.Records[2].Deliveries[position] = Delivery{At: 59 * second, IsGap: true} }
+	destroyMessages := func(r *Run, heldIndex, lastIndex uint64) {
+		r.ExcusesDestroyedRooms, r.DestroyedMessages = true, map[int][]MessageLoss{0: {{59 * second, heldIndex, lastIndex}}}
+	}
 	endNodes := func(r *Run, bytesPerSecond int, names ...string) {
 		room := r.Plan.Rooms[0]
 		room.Size, room.Signalling.MessageBytes, room.Signalling.MessageInterval.Low = 3, 1500, second
-		r.Plan.Scenario.Cluster.DataBytesPerSecond, r.Faults = bytesPerSecond, []Fault{{At: 58 * second, Action: "kill", Nodes: names}}
+		r.Plan.Scenario.Cluster.DataBytesPerSecond, r.Faults = bytesPerSecond, append(r.Faults, Fault{At: 58 * second, Action: "kill", Nodes: names})
 		addGap(r, 1)
 	}
 	checkRuns(t, PromiseDataMessages, newRun, map[string]runTest{
@@ -207,21 +210,30 @@ func TestDataMessages(t *testing.T) {
 		"another recipient":      {func(r *Run) { r.Records[0].SentMessages[1].Recipients = []protocol.MemberID{2} }, "recipients are [2]"},
 		"from before the join":   {func(r *Run) { r.Records[2].Deliveries[0].Sequence = 1 }, "echoed before the join"},
 		"gap":                    {func(r *Run) { addGap(r, 1) }, "was told of a gap"},
-		"gap after a store loss": {func(r *Run) { r.addStoreLoss(); addGap(r, 1) }, ""},
+		"gap after a store loss": {func(r *Run) { r.addStoreLoss(); addGap(r, 1) }, "was told of a gap"},
+		"gap after the loss of the store and a node": {func(r *Run) { r.addStoreLoss(); endNodes(r, 0, "sfu-0") }, ""},
+		"gap although every message has a copy": {func(r *Run) {
+			r.addStoreLoss()
+			endNodes(r, 0, "sfu-0")
+			r.ExcusesDestroyedRooms = true
+		}, "was told of a gap"},
+		"gap for a destroyed message":                 {func(r *Run) { destroyMessages(r, 2, 3); addGap(r, 1) }, ""},
+		"gap for another than the destroyed message":  {func(r *Run) { destroyMessages(r, 3, 4); addGap(r, 1) }, "which had a copy"},
+		"destroyed message without a gap":             {func(r *Run) { destroyMessages(r, 2, 3); dropDelivery(r, 1) }, "never received message 1 of m1"},
 		"gap after two nodes ended within the budget": {func(r *Run) { endNodes(r, 0, "sfu-0", "sfu-1") }, "was told of a gap"},
 		"gap after one node ended beyond the budget":  {func(r *Run) { endNodes(r, 1000, "sfu-0") }, "was told of a gap"},
 		"gap after two nodes ended beyond the budget": {func(r *Run) { endNodes(r, 1000, "sfu-0", "sfu-1") }, ""},
-		"two indexes after a store loss without a gap": {func(r *Run) {
+		"two indexes after a store loss": {func(r *Run) {
 			r.addStoreLoss()
 			r.Records[2].Deliveries[2].Index = 5
 		}, "with index 5"},
-		"repetition after a gap": {func(r *Run) {
-			r.addStoreLoss()
+		"repetition of a destroyed message": {func(r *Run) {
+			destroyMessages(r, 3, 4)
 			r.Records[0].Deliveries = append(r.Records[0].Deliveries, Delivery{At: 59 * second, IsGap: true})
 			r.Records[0].SentMessages[2].Index, r.Records[2].Deliveries[2].Index = 5, 5
 		}, ""},
 		"gap in another position": {func(r *Run) {
-			r.addStoreLoss()
+			destroyMessages(r, 3, 4)
 			addGap(r, 2)
 			dropDelivery(r, 0)
 		}, "never received message 2 of m0"},

@@ -24,7 +24,9 @@ type Run struct {
 	DestroyedRooms map[int]time.Duration
 	// StoreLosses holds, by room index, the losses that lowered its version while every node was running.
 	StoreLosses map[int][]StoreLoss
-	// ExcusesDestroyedRooms makes the verdict allow for those two, which only the simulator knows.
+	// DestroyedMessages holds, by room index, the data messages whose last copy a fault destroyed.
+	DestroyedMessages map[int][]MessageLoss
+	// ExcusesDestroyedRooms makes the verdict allow for those three, which only the simulator knows.
 	ExcusesDestroyedRooms bool
 }
 
@@ -91,8 +93,6 @@ type Verdict struct {
 	DestroyedRooms int
 	// Unfinished lists the messages and requests that were still waiting at the end. No promise limits that wait during a fault.
 	Unfinished []error
-
-	messageLossAt time.Duration
 }
 
 // Check checks the five promises.
@@ -102,7 +102,7 @@ func (r *Run) Check() *Verdict {
 		call := &r.APICalls[index]
 		roomCalls[call.RoomIndex] = append(roomCalls[call.RoomIndex], call)
 	}
-	verdict := &Verdict{Subjects: r.buildSubjects(roomCalls), messageLossAt: min(r.FindStoreLossTime(), r.findTextLossTime())}
+	verdict := &Verdict{Subjects: r.buildSubjects(roomCalls)}
 	finalRosters := make(map[int]*FinalRoster, len(r.FinalRosters))
 	for index := range r.FinalRosters {
 		finalRosters[r.FinalRosters[index].RoomIndex] = &r.FinalRosters[index]

@@ -12,18 +12,23 @@ import (
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 )
 
-// copyTracker is a harness.Cluster that notices when a fault destroys the last copy of a room's latest roster.
+// copyTracker is a harness.Cluster that notices when a fault destroys the last copy of a room's latest roster,
+// or of its latest data messages.
 // A copy that a server discards by itself is never counted as destroyed.
 type copyTracker struct {
 	*simulation
 	// destroyedRooms holds the time of the first such fault, by room index.
-	destroyedRooms map[int]time.Duration
-	storeLosses    map[int][]checker.StoreLoss
-	hasEndedNode   bool
+	destroyedRooms    map[int]time.Duration
+	storeLosses       map[int][]checker.StoreLoss
+	destroyedMessages map[int][]checker.MessageLoss
+	hasEndedNode      bool
 }
 
 func newCopyTracker(s *simulation) *copyTracker {
-	return &copyTracker{simulation: s, destroyedRooms: map[int]time.Duration{}, storeLosses: map[int][]checker.StoreLoss{}}
+	return &copyTracker{
+		simulation: s, destroyedRooms: map[int]time.Duration{}, storeLosses: map[int][]checker.StoreLoss{},
+		destroyedMessages: map[int][]checker.MessageLoss{},
+	}
 }
 
 // ApplyFault implements harness.Cluster.
@@ -34,7 +39,7 @@ func (t *copyTracker) ApplyFault(name string, fault scenario.Fault) error {
 	if !fault.Action.EndsProcess() || !slices.ContainsFunc(t.plan.Faults, losesDisk) {
 		return t.simulation.ApplyFault(name, fault)
 	}
-	previousVersions := t.listLatestVersions()
+	previousVersions, previousIndexes := t.listLatestVersions(), t.listLatestIndexes()
 	err := t.simulation.ApplyFault(name, fault)
 	// While every node runs, each version that a client has seen must have a copy.
 	t.hasEndedNode = t.hasEndedNode || t.processesByName[name].role == harness.RoleSFU
@@ -47,7 +52,39 @@ func (t *copyTracker) ApplyFault(name string, fault scenario.Fault) error {
 			t.storeLosses[index] = append(t.storeLosses[index], checker.StoreLoss{At: t.getElapsed(), HeldVersion: version})
 		}
 	}
+	for index, heldIndex := range t.listLatestIndexes() {
+		if t.hasEndedNode && heldIndex < previousIndexes[index] {
+			loss := checker.MessageLoss{At: t.getElapsed(), HeldIndex: heldIndex, LastIndex: previousIndexes[index]}
+			t.destroyedMessages[index] = append(t.destroyedMessages[index], loss)
+		}
+	}
 	return err
+}
+
+// listLatestIndexes returns, by room index, the highest index of a data message in the store or in a running node.
+func (t *copyTracker) listLatestIndexes() []uint64 {
+	type storedEntry struct {
+		Messages []roster.StoredMessage
+		Summary  struct{ Last uint64 }
+	}
+	indexes := make([]uint64, len(t.plan.Rooms))
+	for index, room := range t.plan.Rooms {
+		for _, node := range t.nodes {
+			if node.instance != nil {
+				indexes[index] = max(indexes[index], node.instance.node.FindCopiedMessageIndex(room.Name))
+			}
+		}
+		read := schema.NewPrefixOperation(store.Get, roster.GetMessagePrefix(room.Name))
+		for _, entry := range t.store.database.Apply(store.Transaction{Then: []store.Operation{read}}).Entries[0] {
+			if decoded, _ := schema.Decode[storedEntry](entry); entry.Revision > t.store.lossRevision {
+				indexes[index] = max(indexes[index], decoded.Summary.Last)
+				for _, message := range decoded.Messages {
+					indexes[index] = max(indexes[index], message.Data.Index)
+				}
+			}
+		}
+	}
+	return indexes
 }
 
 // listLatestVersions returns, by room index, the highest roster version in the store or in a running node.

@@ -136,6 +136,7 @@ func (s *simulation) runPlan(ctx context.Context) (*checker.Run, error) {
 	run := &checker.Run{Plan: s.plan, Records: make([]*checker.Record, len(s.clients))}
 	run.Faults, _ = injector.GetFaults()
 	run.APICalls, run.DestroyedRooms, run.StoreLosses = slices.Clone(requests.GetCalls()), copies.destroyedRooms, copies.storeLosses
+	run.DestroyedMessages = copies.destroyedMessages
 	pool.runTasks(len(s.partitions), func(index int) {
 		for _, client := range s.partitions[index].clients {
 			client.runUntil(s.scheduler.Now())
