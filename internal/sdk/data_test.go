@@ -145,3 +145,15 @@ func TestUnreliableDataIsDeliveredWithoutASequence(t *testing.T) {
 	expectEqual(t, "DataReceived events", 3, len(getEvents[DataReceived](f)))
 	expectEqual(t, "data index", 9, f.client.requests.lastDataIndex)
 }
+
+func TestResetForgetsOnlyTheSendersWhoseIDsMayBeReused(t *testing.T) {
+	f := newJoinedFixture(t)
+	reset := &protocol.Joined{MemberID: ownID, Generation: "second", IsReset: true, CommonMemberID: ownID + 1}
+	for _, expectedCount := range []int{2, 3, 3} {
+		for _, sender := range []protocol.MemberID{ownID + 1, ownID + 2} {
+			f.receive(protocol.ServerMessage{Data: &protocol.Data{From: sender, Sequence: 1, Index: 9}})
+		}
+		expectEqual(t, "DataReceived events", expectedCount, len(getEvents[DataReceived](f)))
+		f.receive(protocol.ServerMessage{Joined: reset})
+	}
+}

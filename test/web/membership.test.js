@@ -130,3 +130,14 @@ test('Applied follows a Joined, a change of the own entry and the leave', (conte
   );
   assert.equal(events.at(-1), 'end removed');
 });
+
+test('a reset forgets only the senders whose IDs may be reused', (context) => {
+  const { membership, sockets } = startJoin(context);
+  const members = [{ id: 1, publishing: {} }];
+  sockets[0].receive(JOINED);
+  for (const expected of [[2, 3], [3], []]) {
+    const actual = [2, 3].filter((senderId) => membership.data.acceptDelivery(senderId, 1));
+    assert.deepEqual(actual, expected);
+    sockets[0].receive({ joined: { ...JOINED.joined, members, reset: true, generation: 'second', commonMemberId: 2 } });
+  }
+});

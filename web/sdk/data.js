@@ -82,6 +82,8 @@ export class DataExchange {
   #pendingBySequence = new Map();
   /** @type {Map<number, number>} */
   #lastSequenceBySender = new Map();
+  /** @type {string | undefined} */
+  #resetGeneration;
 
   /** @param {SendMessage} send */
   constructor(send) {
@@ -177,9 +179,16 @@ export class DataExchange {
     return true;
   }
 
-  /** Follows a reset of the roster, after which a member ID may name someone else. */
-  forgetSenders() {
-    this.#lastSequenceBySender.clear();
+  /**
+   * Follows a reset of the roster, after which a member ID may name someone else. A further reset in the same
+   * generation only answers a resume that was sent before the first one arrived.
+   * @param {{generation?: string, commonMemberId?: number}} reset
+   */
+  forgetSenders({ generation, commonMemberId = 0 }) {
+    if (generation && generation === this.#resetGeneration) return;
+    this.#resetGeneration = generation;
+    for (const senderId of this.#lastSequenceBySender.keys())
+      if (senderId > commonMemberId) this.#lastSequenceBySender.delete(senderId);
   }
 
   /** @param {Error} error */

@@ -198,7 +198,7 @@ export class Membership {
     if (members) this.#committedPublishing = members.find(({ id }) => id === this.memberId)?.publishing;
     if (joined.reset && this.#committedPublishing) {
       this.#announcer.restorePublishing(this.#committedPublishing, joined.rosterVersion);
-      this.data.forgetSenders();
+      this.data.forgetSenders(joined);
     }
     this.#applyMutes();
     if (!joined.provisional) this.#sendApplied(true);

@@ -70,6 +70,7 @@ export const BEACON_STREAM_ID = 'beacon';
  * @property {number} rosterVersion
  * @property {string} [generation] Changes when the cluster's store loses data or is restored.
  * @property {boolean} [reset] The room has lost changes that the client has seen.
+ * @property {number} [commonMemberId] After a reset, the IDs up to it name the same members as before.
  * @property {boolean} [provisional] The store has not confirmed the membership.
  * @property {boolean} [confirmation] It only confirms a provisional Joined.
  */

@@ -3,6 +3,7 @@ package control_test
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"testing"
 	"time"
 
@@ -173,6 +174,35 @@ func TestLostMessageOfASenderWhoseJoinWasLostIsReported(t *testing.T) {
 	c.Loop.RunFor(3 * time.Second)
 	checkDataTexts(t, nil, receiver)
 	checkDataGapCount(t, 1, receiver)
+}
+
+// Its index is above those of the earlier owner, which continues the room.
+func TestMemberThatFollowedADestroyedOwnerGetsTheLaterMessages(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{NodeCount: 3})
+	clients := c.StartRoom(room, 2)
+	stayer, follower := clients[0], clients[1]
+	stayer.IsOffline = true
+	owner, _ := c.GetRoles(room)
+	standbys := c.ListStandbys(room)
+	owner.SetPaused(true)
+	c.Loop.RunFor(2 * time.Second)
+	lost := sendNumberedData(c, follower, "lost ", 1, time.Second)
+	follower.IsOffline = true
+	for _, node := range slices.Concat(standbys, c.Gateways) {
+		owner.ResetConnection(node)
+		node.Restart()
+	}
+	loseStore(c, memstore.New())
+	owner.SetPaused(false)
+	stayer.IsOffline = false
+	c.Loop.RunFor(5 * time.Second)
+	later := sendNumberedData(c, stayer, "later ", 2, time.Second)
+	follower.IsOffline = false
+	c.Loop.RunFor(3 * time.Second)
+	checkDataTexts(t, append(lost, later...), follower)
+	checkDataTexts(t, later, stayer)
+	checkDataGapCount(t, 1, stayer)
 }
 
 func TestMemberThatVanishesAfterShowingItsPositionCausesNoGap(t *testing.T) {

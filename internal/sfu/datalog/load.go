@@ -37,6 +37,7 @@ type loader struct {
 func Open(header roster.Header, status wire.DataStatus, cache *PayloadCache) *Log {
 	return &Log{
 		room: header.Room, creationTime: header.CreationTime, owner: header.Owner, position: header.Messages,
+		generationHash: header.Messages.GenerationHash, forkIndex: header.Messages.ForkIndex,
 		pendingSequences: map[protocol.MemberID]uint32{},
 		loader: &loader{
 			nextOffset: header.Messages.StartOffset, lastMemberID: protocol.MemberID(header.Version), clock: status.Clock,
@@ -152,7 +153,8 @@ func (l *Log) loadRecord(loaded record) {
 
 func (l *Log) finishLoad(now eventloop.Time) {
 	l.setClock(now, l.loader.clock)
-	l.nextIndex = max(uint64(l.owner.Epoch)<<epochShift, l.committedIndex, l.position.LastIndex) + 1
+	// An epoch can repeat in a later generation, so the counter starts at a different value in each.
+	l.nextIndex = max(uint64(l.owner.Epoch)<<epochShift+uint64(l.generationHash), l.committedIndex, l.position.LastIndex) + 1
 	if !l.position.IsTracked || l.committedIndex != l.position.LastIndex {
 		// The header is from a backup, an earlier release or a node that lacked the last entries, so later messages
 		// may have existed too.

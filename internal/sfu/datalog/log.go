@@ -29,7 +29,8 @@ const (
 	MaxPendingBytes = 4 << 20
 	// messageOverheadBytes stands for a message's other fields.
 	messageOverheadBytes = 256
-	// epochShift places the owner's epoch above the counter in an index, so that indexes rise through a store loss.
+	// epochShift places the owner's epoch above the counter in an index, so that a later owner repeats none
+	// that the store has lost.
 	epochShift = 30
 	// maxScanCount bounds the work of one FindNext.
 	maxScanCount = 32
@@ -102,6 +103,9 @@ type Log struct {
 	// isVerified means that the write that reaches verifiedIndex clears the position's UnverifiedVersion.
 	isVerified    bool
 	verifiedIndex uint64
+	// generationHash and forkIndex are for the position of the next write.
+	generationHash uint32
+	forkIndex      uint64
 }
 
 // IsLoaded reports whether the log has every stored entry. Until then it accepts and returns no message.
@@ -153,25 +157,6 @@ func (l *Log) Append(message protocol.Data, lastMemberID protocol.MemberID) {
 	l.pendingBytes += GetSize(&message)
 }
 
-// AppendLoss accepts a gap for the members up to lastMemberID. It implies MarkVerified.
-func (l *Log) AppendLoss(lastMemberID protocol.MemberID) {
-	loss := newLossRecord(l.nextIndex, lastMemberID)
-	l.nextIndex++
-	l.records, l.pendingBytes = append(l.records, loss), l.pendingBytes+loss.byteCount
-	l.MarkVerified()
-}
-
-// GetUnverifiedVersion returns that of the room's roster.MessagePosition, or 0 after MarkVerified.
-func (l *Log) GetUnverifiedVersion() uint64 {
-	if l.isVerified {
-		return 0
-	}
-	return l.position.UnverifiedVersion
-}
-
-// MarkVerified records that the log has each message that a member has seen, or a gap for it.
-func (l *Log) MarkVerified() { l.isVerified, l.verifiedIndex = true, l.GetLastIndex() }
-
 // listAfter returns the records whose index exceeds index. The slice is valid until the log changes.
 func (l *Log) listAfter(index uint64) []record {
 	return l.records[sort.Search(len(l.records), func(position int) bool { return l.records[position].Data.Index > index }):]
@@ -193,37 +178,6 @@ func (l *Log) GetStartIndex(member protocol.MemberID, clientIndex uint64) uint64
 		return clientIndex
 	}
 	return max(clientIndex, l.records[count-1].Data.Index)
-}
-
-// IsKnownIndex reports whether a client that has received index can continue in this log. Otherwise it has invented
-// index, or has it from a later owner or from a history that the store has lost unnoticed.
-func (l *Log) IsKnownIndex(index uint64) bool {
-	if index <= max(1, l.expired.LastIndex) {
-		return true
-	}
-	next := l.listBetween(index-1, l.committedIndex)
-	switch {
-	case len(next) == 0:
-		return false
-	case next[0].isAwaited():
-		return next[0].reference.FirstIndex <= index
-	default:
-		return next[0].Data.Index == index || next[0].summary != nil
-	}
-}
-
-// IsLostIndex reports whether the committed record that follows index is a gap.
-func (l *Log) IsLostIndex(index uint64) bool {
-	next := l.listBetween(index, l.committedIndex)
-	return len(next) > 0 && next[0].summary != nil && !next[0].isAwaited()
-}
-
-// FindKnownIndex returns the highest index up to maxIndex that ends a record. It is at least 1.
-func (l *Log) FindKnownIndex(maxIndex uint64) uint64 {
-	if records := l.listBetween(0, min(maxIndex, l.committedIndex)); len(records) > 0 {
-		return records[len(records)-1].Data.Index
-	}
-	return max(1, l.expired.LastIndex)
 }
 
 // Step is the next part of the log for one member.

@@ -29,6 +29,8 @@ type fixture struct {
 	header   roster.Header
 	log      *Log
 	cache    *PayloadCache
+	// generationID is empty until the store has been lost.
+	generationID string
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -44,7 +46,9 @@ func (f *fixture) read(operations ...store.Operation) []store.Entry {
 
 func (f *fixture) claim(status wire.DataStatus) {
 	f.header.Owner = roster.Grant{Address: "owner", Epoch: f.header.Owner.Epoch + 1}
-	f.log = Open(f.header, status, f.cache)
+	if f.log = Open(f.header, status, f.cache); f.generationID != "" {
+		f.log.SetGeneration(f.generationID)
+	}
 	for page := f.read(store.Operation{Key: roster.GetMessageSummaryKey(room)}); !f.log.IsLoaded(); page = nil {
 		f.loadPage(append(page, f.read(f.log.GetNextRead())...))
 	}

@@ -121,6 +121,7 @@ func (l *Log) BuildWrite(now eventloop.Time, limits Limits, isMember func(protoc
 		next.position.EndOffset += uint64(len(put.Value))
 		operations, next.entryValue = append(operations, put), put.Value
 	}
+	next.position.GenerationHash, next.position.ForkIndex = l.generationHash, l.forkIndex
 	if l.isVerifiedAt(next.lastIndex) {
 		next.position.UnverifiedVersion = 0
 	}

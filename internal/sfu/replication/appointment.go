@@ -194,8 +194,15 @@ func (g *Group) sendCopiesToAppointed() {
 	writer := g.source.GetWriter()
 	for _, link := range g.appointed {
 		if !slices.Contains(g.standbys, link) && writer.HasUnsentChanges(link.rosterCursor) {
-			link.sendMessage(&wire.Replication{Room: g.room, Roster: writer.TakeDelta(&link.rosterCursor), IsReleased: true})
+			link.sendRosterCopy()
 		}
 		link.scheduleCopy()
+	}
+}
+
+// sendRosterCopy brings the archive of a node whose grant waits for the store up to the committed state.
+func (l *Link) sendRosterCopy() {
+	if delta := l.group.source.GetWriter().TakeDelta(&l.rosterCursor); delta != nil {
+		l.sendMessage(&wire.Replication{Room: l.group.room, Roster: delta, IsReleased: true})
 	}
 }

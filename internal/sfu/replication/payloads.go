@@ -257,8 +257,10 @@ func (w *copyWindow) sendChunks() {
 }
 
 func (w *copyWindow) sendChunk(link *Link) {
-	if link.timer.IsSet() {
-		// A report of keys without their header would be ignored.
+	// A report of keys without their header would be ignored.
+	if link.Peer == nil {
+		link.sendRosterCopy()
+	} else if link.timer.IsSet() {
 		link.SendChanges()
 	}
 	message, sent := wire.PayloadMessage{Room: link.group.room}, &link.data.sent

@@ -58,7 +58,9 @@ func (r *Room) encodeChanges(changes []roster.Change) []byte {
 // sendSnapshot sends a Joined with the loaded roster.
 func (m *Member) sendSnapshot() {
 	r, a, joined := m.room, m.attachment, m.newJoined()
-	joined.IsReset = m.hasOtherHistory(a.rosterVersion)
+	if joined.IsReset = m.hasOtherHistory(a.rosterVersion); joined.IsReset {
+		joined.CommonMemberID = r.findCommonMemberID()
+	}
 	joined.RosterVersion, a.rosterVersion = r.rosterVersion, r.rosterVersion
 	a.sendJoined(joined, m.encodeVisibleMembers())
 }

@@ -149,8 +149,9 @@ func (m *Member) closeForRetry(delay time.Duration, cause string) {
 	}
 }
 
-// runAfterOwnData calls callback once the member's accepted messages have committed.
+// runAfterOwnData calls callback once the leaving member's accepted messages have committed.
 func (m *Member) runAfterOwnData(callback func()) {
+	m.checkFinalPosition()
 	m.room.runAfterDataLoad(func() { m.runAfterAcceptedData(callback) })
 }
 

@@ -32,7 +32,9 @@ func (a *attachment) startReading() {
 		return
 	}
 	// The index may be from a later owner, unless this write succeeds.
-	a.dataStartIndex = log.FindKnownIndex(index)
+	if a.dataStartIndex = log.FindKnownIndex(index); a.member.hasJoinedBeforeLoss() {
+		a.dataStartIndex = log.FindCommonIndex(index)
+	}
 	a.member.handleUnknownPosition()
 	r.writer.StageHeader()
 	r.writer.RunAfterCommit(func() {

@@ -17,6 +17,12 @@ type lossEvidence struct {
 	generationID string
 }
 
+func (r *Room) setDataGeneration() {
+	if current := r.service.config.GetGeneration(); r.data.log != nil && !current.IsInitial {
+		r.data.log.SetGeneration(current.ID)
+	}
+}
+
 // loadUnverifiedSenders follows the claim.
 func (r *Room) loadUnverifiedSenders() {
 	version := r.data.log.GetUnverifiedVersion()
@@ -47,10 +53,35 @@ func (m *Member) handleUnknownPosition() {
 	}
 }
 
-// mayLackMessages reports whether the member joined before the store's latest loss, of which this owner has not told.
+// checkFinalPosition takes a member that requests its leave, whose connection may close before the log is loaded.
+func (m *Member) checkFinalPosition() {
+	if r, a := m.room, m.attachment; a != nil && !r.data.isOpen {
+		r.runAfterDataLoad(func() {
+			if r.data.log.IsKnownIndex(a.Request.Cursor.DataIndex) {
+				r.handleKnownPosition(m.state.Record.ID)
+			}
+		})
+	}
+}
+
+// findCommonMemberID returns the highest ID of the members that have joined before the latest loss of the store, or 0.
+func (r *Room) findCommonMemberID() protocol.MemberID {
+	for _, m := range slices.Backward(r.members.ListValues()) {
+		if m.hasJoinedBeforeLoss() {
+			return m.state.Record.ID
+		}
+	}
+	return 0
+}
+
+// hasJoinedBeforeLoss reports whether the member's join precedes the latest loss of the store.
+func (m *Member) hasJoinedBeforeLoss() bool {
+	return m.room.service.config.GetGeneration().CheckToken(m.state.Record.Token) != nil
+}
+
+// mayLackMessages also requires that this owner has appended no loss since then.
 func (m *Member) mayLackMessages() bool {
-	current := m.room.service.config.GetGeneration()
-	return current.CheckToken(m.state.Record.Token) != nil && m.room.data.loss.generationID != current.ID
+	return m.hasJoinedBeforeLoss() && m.room.data.loss.generationID != m.room.service.config.GetGeneration().ID
 }
 
 // refuseFormerMember sends refusal. A member whose join was lost may be the only one to have seen a lost message.

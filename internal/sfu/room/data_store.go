@@ -56,6 +56,7 @@ func (r *Room) openDataLog(previous roster.Header) {
 	r.data.log = datalog.Open(r.writer.GetHeader(), r.data.inheritedStatus, r.service.config.GetPayloadCache(r.name))
 	r.holders.SetEarlierHolders(previous.ListHolders())
 	r.writer.Messages = r
+	r.setDataGeneration()
 	r.loadUnverifiedSenders()
 	page := r.writer.FirstMessagePage
 	r.writer.FirstMessagePage = nil

@@ -180,6 +180,7 @@ func (r *Room) VerifyOwnership() {
 // HandleNewGeneration follows a loss of the store. An absent member may have followed
 // a later owner, whose changes are lost. Its versions can now repeat.
 func (r *Room) HandleNewGeneration() {
+	r.setDataGeneration()
 	for m := range r.members.IterateValues() {
 		if r.writer != nil && m.attachment == nil && m.state.MaxRosterVersion == 0 {
 			m.state.MaxRosterVersion = r.rosterVersion

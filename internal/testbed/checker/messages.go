@@ -12,6 +12,9 @@ import (
 // messageRetention is how long the servers must be able to replay a data message.
 const messageRetention = 60 * time.Second
 
+// maxOrdinaryLeaveTime exceeds the time to acknowledge a leave without a fault.
+const maxOrdinaryLeaveTime = time.Second
+
 // memberTimeout is how long the servers keep a member that has vanished.
 const memberTimeout = 30 * time.Second
 
@@ -82,8 +85,13 @@ func (c *messageCheck) addViolation(subject *Subject, at time.Duration, format s
 
 func (c *messageCheck) collectDeliveries(receiver *Subject) {
 	var lastIndex uint64
+	var previousAt time.Duration
 	for position, delivery := range receiver.Record.Deliveries {
 		if delivery.IsGap {
+			if c.isDestroyedIndex(lastIndex, previousAt) {
+				// An earlier owner may continue the room.
+				lastIndex = 0
+			}
 			continue
 		}
 		sent := c.bySender[delivery.Sender]
@@ -93,7 +101,7 @@ func (c *messageCheck) collectDeliveries(receiver *Subject) {
 		}
 		entry := sent[delivery.Sequence-1]
 		// A sender repeats a message without an echo, which gets a second index if its entry was lost.
-		lossAt := c.findLossTime(entry, min(entry.Index, delivery.Index))
+		lossAt := min(c.findLossTime(entry.At, entry.Index), c.findLossTime(entry.At, delivery.Index))
 		mayHaveTwoIndexes := lossAt != scenario.Forever && entry.EchoAt >= lossAt
 		switch _, isRepeat := entry.positions[receiver]; {
 		case isRepeat:
@@ -107,30 +115,40 @@ func (c *messageCheck) collectDeliveries(receiver *Subject) {
 		case delivery.Index <= lastIndex:
 			c.addViolation(receiver, delivery.At, "received %s with index %d, after index %d", entry, delivery.Index, lastIndex)
 		}
-		entry.Index, lastIndex = max(entry.Index, delivery.Index), delivery.Index
+		if c.isDestroyedIndex(entry.Index, entry.At) {
+			entry.Index = delivery.Index
+		} else if !c.isDestroyedIndex(delivery.Index, entry.At) || entry.Index == 0 {
+			entry.Index = max(entry.Index, delivery.Index)
+		}
+		lastIndex, previousAt = delivery.Index, entry.At
 		entry.positions[receiver], entry.committedAt = position, min(entry.committedAt, delivery.At)
 	}
 }
 
-// findLossTime returns when entry lost its last copy with index, which is 0 if it is unknown, or scenario.Forever.
-func (c *messageCheck) findLossTime(entry *message, index uint64) time.Duration {
+// findLossTime returns when the message with index, sent at sentAt, lost its last copy, or scenario.Forever.
+// index is 0 if it is unknown.
+func (c *messageCheck) findLossTime(sentAt time.Duration, index uint64) time.Duration {
 	for _, loss := range c.losses {
-		if entry.At <= loss.At && (index == 0 || loss.HeldIndex < index && index <= loss.LastIndex) {
+		if sentAt <= loss.At && (index == 0 || loss.HeldIndex < index && index <= loss.LastIndex) {
 			return loss.At
 		}
 	}
 	return scenario.Forever
 }
 
+func (c *messageCheck) isDestroyedIndex(index uint64, sentAt time.Duration) bool {
+	return c.run.ExcusesDestroyedRooms && c.findLossTime(sentAt, index) != scenario.Forever
+}
+
 // isAvailable reports whether the servers must have had entry until at.
 func (c *messageCheck) isAvailable(entry *message, at time.Duration) bool {
-	return at < min(entry.At+messageRetention, c.textLossAt, c.findLossTime(entry, entry.Index))
+	return at < min(entry.At+messageRetention, c.textLossAt, c.findLossTime(entry.At, entry.Index))
 }
 
 // isLossReported reports whether entry was destroyed, and receiver has had the notice that the servers can give. They
 // learn of the loss from a member that has seen entry, or from its sender's timeout, so the gap can be out of position.
 func (c *messageCheck) isLossReported(entry *message, receiver *Subject, lastGapAt time.Duration) bool {
-	lossAt := c.findLossTime(entry, entry.Index)
+	lossAt := c.findLossTime(entry.At, entry.Index)
 	if lossAt == scenario.Forever {
 		return false
 	}
@@ -138,7 +156,7 @@ func (c *messageCheck) isLossReported(entry *message, receiver *Subject, lastGap
 }
 
 // findDoubtTime returns when the servers may first have lacked a message, or the means to exclude that. Those are gone
-// if the store and a node are lost, and a member who may have sent through that node never gets an answer again.
+// if the store and a node are lost, and a member who may have sent through that node is leaving, or vanishes.
 func (c *messageCheck) findDoubtTime() time.Duration {
 	doubtAt, ownerLossAt := c.textLossAt, c.run.findOwnerLossTime()
 	for _, loss := range c.losses {
@@ -148,8 +166,10 @@ func (c *messageCheck) findDoubtTime() time.Duration {
 		doubtAt = min(doubtAt, destroyedAt)
 	}
 	for _, member := range c.roommates {
-		if history := &member.Record.History; history.LeaveAckAt == scenario.Forever && !member.isPresentAtEnd {
-			doubtAt = min(doubtAt, max(ownerLossAt, member.Record.EndAt))
+		history := &member.Record.History
+		hasLeftDuringFault := history.LeaveAckAt > ownerLossAt && history.LeaveAckAt-history.LeaveRequestAt > maxOrdinaryLeaveTime
+		if hasLeftDuringFault || history.LeaveAckAt == scenario.Forever && !member.isPresentAtEnd {
+			doubtAt = min(doubtAt, max(ownerLossAt, min(history.LeaveRequestAt, member.Record.EndAt)))
 		}
 	}
 	return doubtAt
@@ -160,7 +180,7 @@ func (c *messageCheck) checkOrder() {
 	lastSequences := map[*Subject]int{}
 	for position, entry := range c.messages {
 		switch {
-		case entry.Index == 0:
+		case entry.Index == 0 || c.isDestroyedIndex(entry.Index, entry.At):
 			continue
 		case position > 0 && c.messages[position-1].Index == entry.Index:
 			c.addViolation(entry.sender, entry.committedAt, "%s has the index of %s", entry, c.messages[position-1])
@@ -193,23 +213,23 @@ func (c *messageCheck) checkCompleteness(receiver *Subject) {
 		if delivery.IsGap {
 			lastGapAt = delivery.At
 		}
-		lastIndex = max(lastIndex, delivery.Index)
+		sent := c.bySender[delivery.Sender]
+		if int(delivery.Sequence-1) >= len(sent) || !c.isDestroyedIndex(delivery.Index, sent[delivery.Sequence-1].At) {
+			lastIndex = max(lastIndex, delivery.Index)
+		}
 		lastSequences[delivery.Sender] = max(lastSequences[delivery.Sender], int(delivery.Sequence))
 	}
 	for _, entry := range c.messages {
 		if entry.committedAt == scenario.Forever || !entry.isMissingAt(receiver) {
 			continue
 		}
-		if hasGap, isAvailable := hasGapAt(deliveries, entry, lastGapAt), c.isAvailable(entry, lastGapAt); hasGap && isAvailable {
-			c.addViolation(receiver, entry.committedAt, "was told of a gap in place of %s, which had a copy", entry)
-			return
-		} else if hasGap || c.isLossReported(entry, receiver, lastGapAt) {
+		if hasGapAt(deliveries, entry, lastGapAt) && !c.isAvailable(entry, lastGapAt) || c.isLossReported(entry, receiver, lastGapAt) {
 			continue
 		}
 		isSkipped := entry.Index != 0 && entry.Index < lastIndex || entry.sequence < lastSequences[entry.sender.Identity]
 		switch lag := receiver.getWorkingTime(entry.committedAt); {
 		case isSkipped || lag > maxRosterLag:
-			c.addViolation(receiver, entry.committedAt, "never received %s, and was told of no gap there", entry)
+			c.addViolation(receiver, entry.committedAt, "never received %s, which had a copy or has no gap in its position", entry)
 			return
 		case lag > maxSettledLag:
 			c.verdict.addUnfinished(receiver, "has not received %s", entry)

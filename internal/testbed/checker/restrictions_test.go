@@ -218,7 +218,7 @@ func TestDataMessages(t *testing.T) {
 			r.ExcusesDestroyedRooms = true
 		}, "was told of a gap"},
 		"gap for a destroyed message":                 {func(r *Run) { destroyMessages(r, 2, 3); addGap(r, 1) }, ""},
-		"gap for another than the destroyed message":  {func(r *Run) { destroyMessages(r, 3, 4); addGap(r, 1) }, "which had a copy"},
+		"gap for another than the destroyed message":  {func(r *Run) { destroyMessages(r, 1, 2); addGap(r, 1) }, "which had a copy"},
 		"destroyed message without a gap":             {func(r *Run) { destroyMessages(r, 2, 3); dropDelivery(r, 1) }, "never received message 1 of m1"},
 		"gap after two nodes ended within the budget": {func(r *Run) { endNodes(r, 0, "sfu-0", "sfu-1") }, "was told of a gap"},
 		"gap after one node ended beyond the budget":  {func(r *Run) { endNodes(r, 1000, "sfu-0") }, "was told of a gap"},

@@ -17,9 +17,8 @@ func TestOpenFindingsKeepTheFailoverDeadline(t *testing.T) {
 	checkOpenFindings(t, "testdata/open")
 }
 
-// The search allows a gap after any loss of the store, and a repetition after a gap. Here a node still has the log.
-func TestOpenFindingsRepeatNoMessage(t *testing.T) {
-	loaded, err := scenario.Load("testdata/open-data/message-repeats-after-rollback-and-takeover.yaml")
+func TestTakeoverDuringALossOfTheStoreCausesNoGap(t *testing.T) {
+	loaded, err := scenario.Load("testdata/message-repeats-after-rollback-and-takeover.yaml")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,0 +1,86 @@
+package datalog
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/curvato/steadycall/internal/cluster/store/memstore"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+)
+
+// copyMirror sends the stream of source to target in fragments of maxBytes, each twice, up to endPosition.
+func copyMirror(source, target *Mirror, position, endPosition uint64, maxBytes int) {
+	for position < endPosition {
+		var fragments []wire.MessageFragment
+		fragments, position = source.ListFragments(position, min(maxBytes, int(endPosition-position)))
+		for _, fragment := range append(fragments, fragments...) {
+			target.AddFragment(fragment)
+		}
+	}
+}
+
+func TestReportsRestoreTheUnionOfTheMirrors(t *testing.T) {
+	const messageCount = 300
+	f := newFixture(t)
+	var texts []string
+	var middlePosition uint64
+	for index := range messageCount {
+		texts = append(texts, fmt.Sprint("text", index))
+		f.send(1, texts[index])
+		if f.flush(false); index == messageCount/2 {
+			middlePosition = f.cache.Mirror.GetEndPosition()
+		}
+	}
+	var early, late Mirror
+	copyMirror(&f.cache.Mirror, &early, 0, middlePosition+5, 37)
+	copyMirror(&f.cache.Mirror, &late, middlePosition-5, f.cache.Mirror.GetEndPosition(), 1000)
+	f.database.Restore(memstore.New())
+	if actual := f.report(&late) + f.report(&early) + f.report(&f.cache.Mirror); actual != messageCount {
+		t.Fatalf("the reports have written %d keys, expected %d", actual, messageCount)
+	}
+	f.claim(wire.DataStatus{})
+	f.checkReceived(2, strings.Join(texts, " "))
+}
+
+func TestReportedSummaryKeepsTheSequencesOfExpiredMessages(t *testing.T) {
+	f := newFixture(t)
+	var outdated, current Mirror
+	for _, mirror := range []*Mirror{&outdated, &current} {
+		f.send(1, "expired")
+		f.flush(false)
+		f.now = f.now.Add(2 * Retention)
+		f.log.ExpireByAge(f.now)
+		f.now = f.now.Add(maxPruneDelay)
+		f.flush(false)
+		copyMirror(&f.cache.Mirror, mirror, 0, f.cache.Mirror.GetEndPosition(), 10)
+	}
+	f.database.Restore(memstore.New())
+	for _, mirror := range []*Mirror{&outdated, &current, &outdated} {
+		f.report(mirror)
+	}
+	f.claim(wire.DataStatus{})
+	f.checkReceived(1, "ack2")
+}
+
+func TestEpochThatRepeatsInALaterGenerationRepeatsNoIndex(t *testing.T) {
+	f := newFixture(t)
+	f.send(1, "common")
+	f.flush(false)
+	header, image, commonIndex := f.header, memstore.New(), f.log.GetCommittedIndex()
+	image.Restore(f.database)
+	var indexes []uint64
+	for _, f.generationID = range []string{"first", "second", "third"} {
+		f.header, f.cache = header, &PayloadCache{}
+		f.database.Restore(image)
+		f.claim(wire.DataStatus{})
+		f.send(1, f.generationID)
+		f.flush(false)
+		for _, lostIndex := range indexes {
+			if f.log.IsKnownIndex(lostIndex) || f.log.FindCommonIndex(lostIndex) != commonIndex {
+				t.Fatalf("generation %q knows index %d, or does not continue from %d", f.generationID, lostIndex, commonIndex)
+			}
+		}
+		indexes = append(indexes, f.log.GetCommittedIndex())
+	}
+}
