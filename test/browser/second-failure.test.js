@@ -26,10 +26,10 @@ async function checkSuccessiveFailures(context, standbyCount) {
   await sleep(SECOND_FAILURE_DELAY_MS);
   const [faultTime] = standbys.reverse().map((standby) => cluster.failProcess(standby, 'SIGKILL'));
   for (const client of call.clients) {
-    const { audioMs, videoMs } = await client.measureGaps(faultTime, call.getRemoteTiles(client));
-    const summary = `${client.identity}'s audio gap is ${audioMs} ms, video gap ${videoMs} ms`;
+    const { audioMs, videoSlotMs } = await client.measureGaps(faultTime, call.getRemoteTiles(client));
+    const summary = `${client.identity}'s audio gap is ${audioMs} ms, video gap ${videoSlotMs} ms`;
     context.diagnostic(summary);
-    assert.ok(audioMs <= 1000 && videoMs <= 3000, summary);
+    assert.ok(audioMs <= 1000 && videoSlotMs <= 3000, summary);
   }
   await call.waitForMedia();
   await call.assertUninterrupted();

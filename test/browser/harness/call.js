@@ -92,14 +92,15 @@ export class Call {
 
   /**
    * Fails the owner, and asserts that every client moves to the standby within promise 3's limits.
+   * The fallback stream alone does not suffice.
    * @param {TestContext} context
    * @param {NodeJS.Signals} signal
    */
   async assertTakeover(context, signal) {
-    for (const { identity, audioMs, videoMs, requestCount } of await this.failOwner(signal)) {
-      const summary = `${signal}: ${identity}'s audio gap is ${audioMs} ms, video gap ${videoMs} ms, after ${requestCount} rejoin requests`;
+    for (const { identity, audioMs, videoMs, videoSlotMs, requestCount } of await this.failOwner(signal)) {
+      const summary = `${signal}: ${identity}'s audio gap is ${audioMs} ms, video gap ${videoMs} ms (${videoSlotMs} ms in the video slot), after ${requestCount} rejoin requests`;
       context.diagnostic(summary);
-      assert.ok(audioMs <= MAX_AUDIO_GAP_MS && videoMs <= MAX_VIDEO_GAP_MS, summary);
+      assert.ok(audioMs <= MAX_AUDIO_GAP_MS && videoSlotMs <= MAX_VIDEO_GAP_MS, summary);
     }
     await this.waitForMedia();
     await this.assertUninterrupted();

@@ -149,6 +149,7 @@ export class Client {
   /**
    * Returns the time from a node failure until audio plays, and until every tile has presented a frame,
    * from the next owner. Each owner sends on its own SSRCs, so buffered media does not count.
+   * `videoSlotMs` ignores the fallback stream.
    * @param {number} faultTime
    * @param {string[]} tiles
    */
@@ -162,11 +163,15 @@ export class Client {
           const oldEpoch = Math.max(...audio.filter(({ time }) => time < start).map(({ ssrc }) => getEpoch(ssrc)));
           const getGap = (/** @type {{ssrc: number, time: number}[]} */ samples) =>
             Math.min(...samples.filter(({ ssrc }) => getEpoch(ssrc) > oldEpoch).map(({ time }) => time - start));
+          const tiles = keys.map((key) => probe.frames[key] ?? []);
           const gaps = {
             audioMs: getGap(audio),
-            videoMs: Math.max(...keys.map((key) => getGap(probe.frames[key] ?? []))),
+            videoMs: Math.max(...tiles.map(getGap)),
+            videoSlotMs: Math.max(
+              ...tiles.map((frames) => getGap(frames.map(({ time, videoSlotSsrc }) => ({ time, ssrc: videoSlotSsrc })))),
+            ),
           };
-          return gaps.audioMs < Infinity && gaps.videoMs < Infinity ? gaps : undefined;
+          return Object.values(gaps).every((gapMs) => gapMs < Infinity) ? gaps : undefined;
         },
         faultTime,
         tiles,

@@ -21,7 +21,10 @@
  * @property {{time: number, bytes: number, isKeyframe: boolean}[]} payloads Filled by installPayloadCounter.
  */
 
-/** @typedef {{time: number, height: number, ssrc: number}} Frame */
+/**
+ * `ssrc` is the latest of any slot that the tile plays, and `videoSlotSsrc` that of its video slot alone.
+ * @typedef {{time: number, height: number, ssrc: number, videoSlotSsrc: number}} Frame
+ */
 
 /**
  * Runs before the page's scripts. It routes media through the relay, and makes the fake devices usable.
@@ -121,7 +124,7 @@ export function recordPlayback() {
   /** @param {RTCRtpTransceiver} transceiver */
   const isAudioSlot = ({ mid }) => Number(mid) >= FIRST_AUDIO_SLOT_MID && Number(mid) < FIRST_VIDEO_SLOT_MID;
   /**
-   * Returns the slot that an element plays, or the slots that its track merges. A snapshot has none.
+   * Returns the slot that an element plays, or the slots that its track merges, the fallback slot last. A snapshot has none.
    * @param {HTMLVideoElement} video
    */
   const listSourceSlots = (video) => {
@@ -145,7 +148,7 @@ export function recordPlayback() {
   const recordFrames = (video, frames) =>
     video.requestVideoFrameCallback((_, { height }) => {
       const ssrcs = listSourceSlots(video).map(({ receiver }) => receiver.getSynchronizationSources()[0]?.source ?? 0);
-      if (ssrcs.length > 0) frames.push({ time: Date.now(), height, ssrc: Math.max(...ssrcs) });
+      if (ssrcs.length > 0) frames.push({ time: Date.now(), height, ssrc: Math.max(...ssrcs), videoSlotSsrc: ssrcs[0] });
       recordFrames(video, frames);
     });
 
