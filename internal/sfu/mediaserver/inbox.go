@@ -51,7 +51,7 @@ func (h *shard) drainInbox() {
 	defer loop.SetInputDelay(0)
 	for _, packet := range box.draining.packets {
 		loop.SetInputDelay(max(loop.Now().Sub(packet.arrivalTime), 0))
-		h.worker.HandlePacket(packet.source, data[:packet.size])
+		h.handlePacket(packet.source, data[:packet.size])
 		h.runner.RecordArrival(packet.arrivalTime)
 		data = data[packet.size:]
 	}

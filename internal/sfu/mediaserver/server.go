@@ -123,8 +123,7 @@ func (s *Server) ListEligible(string) []int { return s.shardIndexes }
 
 // Send queues a command for a worker. It never blocks.
 func (s *Server) Send(workerIndex int, command mediaplane.Command) {
-	h := s.shards[workerIndex]
-	h.runner.Post(func() { h.worker.HandleCommand(command) })
+	s.shards[workerIndex].postCommand(command)
 }
 
 // GetLongestStall returns the longest time for which a worker has been in a pass without progress.

@@ -15,12 +15,13 @@ import (
 
 // shard is one worker with its event loop and socket.
 type shard struct {
-	server *Server
-	index  int
-	runner *udp.Runner
-	socket *udp.Socket
-	worker *worker.Worker
-	inbox  inbox
+	server   *Server
+	index    int
+	runner   *udp.Runner
+	socket   *udp.Socket
+	worker   *worker.Worker
+	inbox    inbox
+	commands commandQueue
 	// residenceTimes is written by the runner.
 	residenceTimes latency.Histogram
 	// queueDropCount counts datagrams that found the inbox or a connection's queue full.
@@ -64,7 +65,7 @@ func (h *shard) prefetchBatch(batch []udp.Datagram) {
 }
 
 func (h *shard) handleDatagram(source netip.AddrPort, packet []byte) {
-	h.worker.HandlePacket(ice.Endpoint{Address: source}, packet)
+	h.handlePacket(ice.Endpoint{Address: source}, packet)
 }
 
 func (h *shard) sendDatagram(destination ice.Endpoint, packet []byte) {
