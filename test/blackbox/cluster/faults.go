@@ -67,7 +67,7 @@ var faults = map[string]func(*injection){
 			time.Sleep(2 * time.Second)
 		}
 	},
-	"overlap": injectOverlappingFaults,
+	"overlap": func(i *injection) { i.overlapFaults(slices.Concat(i.listProcesses(), i.Nodes), i.restartProcesses) },
 
 	"wipe-store": func(i *injection) { i.destroyData(record.LossOfStore, i.Stores) },
 	"roll-back-store": func(i *injection) {
@@ -86,28 +86,41 @@ var faults = map[string]func(*injection){
 	},
 	"wipe-store-pause-owner":   func(i *injection) { i.pauseDuring(i.wipeStoreLater, i.owner) },
 	"wipe-store-isolate-owner": func(i *injection) { i.isolateDuring(i.wipeStoreLater, i.owner) },
-	"restore-backup":           restoreBackup,
-	"wipe-everything":          wipeEverything,
+	"wipe-store-twice": func(i *injection) {
+		i.destroyData(record.LossOfStore, i.Stores)
+		i.startProcesses(i.Stores...)
+		time.Sleep(i.drawDuration(800*time.Millisecond, 3*time.Second))
+		i.destroyData(record.LossOfStore, i.Stores)
+	},
+	"wipe-store-overlap": func(i *injection) {
+		var group sync.WaitGroup
+		// A kill could destroy the last copy of a room.
+		group.Go(func() { i.overlapFaults(slices.Concat(i.Gateways, i.Nodes), i.isolateProcesses) })
+		i.wipeStoreLater()
+		group.Wait()
+	},
+	"restore-backup":  restoreBackup,
+	"wipe-everything": wipeEverything,
 }
 
 // ListFaultNames returns the names that InjectFault accepts, in alphabetical order.
 func ListFaultNames() []string { return slices.Sorted(maps.Keys(faults)) }
 
-// injectOverlappingFaults keeps three processes at a time killed, paused or cut off from a random set of the others.
-func injectOverlappingFaults(i *injection) {
+// overlapFaults keeps three of targets at a time paused, cut off from a random set of processes, or under otherFault.
+func (i *injection) overlapFaults(targets []*Process, otherFault func(...*Process)) {
 	var busyProcesses sync.Map
 	var group sync.WaitGroup
 	deadline := time.Now().Add(8 * time.Second)
 	for range 3 {
 		group.Go(func() {
 			for time.Now().Before(deadline) {
-				process := i.drawProcess(slices.Concat(i.listProcesses(), i.Nodes))
+				process := i.drawProcess(targets)
 				if _, isBusy := busyProcesses.LoadOrStore(process, true); isBusy {
 					continue
 				}
 				switch int(3 * i.drawFraction()) {
 				case 0:
-					i.restartProcesses(process)
+					otherFault(process)
 				case 1:
 					i.pauseProcesses(process)
 				default:
