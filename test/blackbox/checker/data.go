@@ -64,8 +64,13 @@ func (r *room) checkIndexes() {
 	}
 }
 
-// mayLoseData reports whether a fault between start and end may lose stored messages.
-func (c *checker) mayLoseData(start, end time.Duration) bool { return c.hasLossBetween(start, end) }
+// mayLoseData reports whether a fault between start and end may lose stored messages: only the store and the room's
+// owner are sure to have the latest.
+func (c *checker) mayLoseData(start, end time.Duration) bool {
+	return slices.ContainsFunc(c.faults, func(event *record.Event) bool {
+		return event.Fault.Loss != "" && event.Fault.EndsNode && event.Fault.StartTime <= end && event.Time >= start
+	})
+}
 
 // checkDeliveries: a member gets the messages for it unchanged, once and in order, and none from before its join.
 func (r *room) checkDeliveries(s *session) {
@@ -77,7 +82,8 @@ func (r *room) checkDeliveries(s *session) {
 	for _, event := range s.events {
 		if event.Received != nil && event.Received.DataGap != nil {
 			// A client that was offline learns of the loss late.
-			r.expect(DataGapCause, event.Time, r.mayLoseData(max(s.startTime, latestTime), event.Time), "%s got a gap", s)
+			startTime := max(s.startTime, min(latestTime, event.Time-convergenceTime))
+			r.expect(DataGapCause, event.Time, r.mayLoseData(startTime, event.Time), "%s got a gap", s)
 			gapTimes, latestIndex = append(gapTimes, event.Time), 0
 		}
 		if event.Received == nil || event.Received.Data == nil {
@@ -112,8 +118,8 @@ func (r *room) checkDeliveries(s *session) {
 	r.checkCompleteness(s, deliveries, deliveryTimes, gapTimes)
 }
 
-// checkCompleteness: a member gets every committed message that was sent to it after its join, or a gap in its
-// place. A message is due once the member has one that was sent after its commit, or has settled.
+// checkCompleteness: a member gets every committed message that was sent to it after its join, or a gap after
+// it. A message is due once the member has one that was sent after its commit, or has settled.
 func (r *room) checkCompleteness(
 	s *session, deliveries []*record.Event, deliveryTimes map[*message]time.Duration, gapTimes []time.Duration,
 ) {
@@ -140,7 +146,7 @@ func (r *room) checkCompleteness(
 			continue
 		}
 		hasGap := slices.ContainsFunc(gapTimes, func(gapTime time.Duration) bool {
-			return m.sendTime < gapTime && gapTime < dueTime
+			return m.sendTime < gapTime && r.mayLoseData(m.sendTime, gapTime)
 		})
 		r.expect(DataDelivery, m.sendTime, hasGap,
 			"%s lacks %.12q of %s, which was committed by %s", s, m.Text, m.sender, formatTime(m.firstTime))

@@ -62,7 +62,16 @@ func (i *injection) drawProcess(processes []*Process) *Process {
 
 func (i *injection) killProcesses(processes ...*Process) {
 	i.addStep("kill %v", processes)
-	stopProcesses(syscall.SIGKILL, processes...)
+	i.endProcesses(syscall.SIGKILL, processes)
+}
+
+func (i *injection) endProcesses(signal syscall.Signal, processes []*Process) {
+	stopProcesses(signal, processes...)
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	for _, process := range processes {
+		i.fault.EndsNode = i.fault.EndsNode || process.role == "sfu"
+	}
 }
 
 func (i *injection) startAfterDelay(processes ...*Process) {
@@ -78,7 +87,7 @@ func (i *injection) restartProcesses(processes ...*Process) {
 
 func (i *injection) drainProcesses(processes ...*Process) {
 	i.addStep("drain %v", processes)
-	stopProcesses(syscall.SIGTERM, processes...)
+	i.endProcesses(syscall.SIGTERM, processes)
 	i.startAfterDelay(processes...)
 }
 

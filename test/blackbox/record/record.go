@@ -82,6 +82,8 @@ type Fault struct {
 	Steps     []string      `json:"steps,omitempty"`
 	// Loss is empty if the fault destroys nothing that the store has confirmed.
 	Loss Loss `json:"loss,omitempty"`
+	// EndsNode says that a forwarding node was killed or drained.
+	EndsNode bool `json:"endsNode,omitempty"`
 	// LossTime lies between the last answer from the old disks and the first from the new ones.
 	LossTime time.Duration `json:"lossTime,omitempty"`
 }
