@@ -168,7 +168,9 @@ export class Client {
             audioMs: getGap(audio),
             videoMs: Math.max(...tiles.map(getGap)),
             videoSlotMs: Math.max(
-              ...tiles.map((frames) => getGap(frames.map(({ time, videoSlotSsrc }) => ({ time, ssrc: videoSlotSsrc })))),
+              ...tiles.map((frames) =>
+                getGap(frames.map(({ time, videoSlotSsrc }) => ({ time, ssrc: videoSlotSsrc }))),
+              ),
             ),
           };
           return Object.values(gaps).every((gapMs) => gapMs < Infinity) ? gaps : undefined;

@@ -148,7 +148,8 @@ export function recordPlayback() {
   const recordFrames = (video, frames) =>
     video.requestVideoFrameCallback((_, { height }) => {
       const ssrcs = listSourceSlots(video).map(({ receiver }) => receiver.getSynchronizationSources()[0]?.source ?? 0);
-      if (ssrcs.length > 0) frames.push({ time: Date.now(), height, ssrc: Math.max(...ssrcs), videoSlotSsrc: ssrcs[0] });
+      if (ssrcs.length > 0)
+        frames.push({ time: Date.now(), height, ssrc: Math.max(...ssrcs), videoSlotSsrc: ssrcs[0] });
       recordFrames(video, frames);
     });
 
