@@ -15,6 +15,7 @@ const (
 	baseStreamIndex = iota
 	clientStreamIndex
 	requestStreamIndex
+	cpuStreamIndex
 )
 
 // addKey inserts a key and its value into a YAML mapping.

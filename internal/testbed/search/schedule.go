@@ -99,7 +99,21 @@ func (o Options) DrawSchedule(seed uint64) Schedule {
 	if o.HasRequests {
 		schedule.drawRequests(newRandom(requestStreamIndex), faultTimes)
 	}
+	if o.HasLimitedCPU {
+		schedule.drawCPUShortage(newRandom(cpuStreamIndex))
+	}
 	return schedule
+}
+
+// drawCPUShortage limits every node's CPU. In half of the schedules several nodes also lose most of it for a while.
+func (s *Schedule) drawCPUShortage(random *rand.Rand) {
+	s.Cluster = addKey(s.Cluster, "node_cores", drawOne(random,
+		"0.05", "0.05", "0.2, machine: small-vm", "0.3, machine: small-vm", "0.5, machine: small-vm"))
+	if random.IntN(2) == 0 {
+		s.Faults = append(s.Faults, fmt.Sprintf("{at: %s, action: %s, target: %q, count: %d, recover_after: %s}",
+			drawDuration(random, activeTime), scenario.ActionThrottle, scenario.TargetRandomSFU, drawOne(random, 2, 3, 5),
+			time.Second+drawDuration(random, maxFaultLength-time.Second)))
+	}
 }
 
 func (o Options) drawFault(random *rand.Rand, at time.Duration) string {

@@ -43,6 +43,8 @@ type Options struct {
 	IsExtended bool
 	// HasRequests adds mutes, removals, ends, data messages, resumes and further partitions.
 	HasRequests bool
+	// HasLimitedCPU gives the nodes so little CPU that joins and takeovers put their loops behind.
+	HasLimitedCPU bool
 }
 
 // Finding is a schedule that fails, with no room or fault that the failure does not need.

@@ -15,6 +15,10 @@ func TestRandomRequestsFindNoNewFailure(t *testing.T) {
 	checkSchedules(t, Options{HasRequests: true}, 20)
 }
 
+func TestRandomSchedulesWithLimitedCPUFindNoNewFailure(t *testing.T) {
+	checkSchedules(t, Options{HasLimitedCPU: true}, 20)
+}
+
 func checkSchedules(t *testing.T, options Options, scheduleCount uint64) {
 	err := options.Run(t.Context(), 1, scheduleCount, func(finding *Finding) error {
 		t.Errorf("this scenario fails:\n%s", finding.FormatYAML())

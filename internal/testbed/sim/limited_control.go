@@ -41,7 +41,7 @@ func newLimitedNode(i *instance) *limitedNode {
 func (n *limitedNode) readMessage(input controlInput) {
 	n.goroutines.AddJob(input.transfer, func() {
 		if input.handleRead != nil {
-			input.handleRead()
+			input.handleRead(n.instance)
 		}
 		n.postInput(input)
 	})

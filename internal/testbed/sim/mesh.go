@@ -44,7 +44,7 @@ func (i *instance) Send(address string, envelope *wire.Envelope) {
 		connection.segmentTime, cost.transfer = i.loop.Now(), i.sim.costs.Segment
 	}
 	if envelope.Heartbeat != nil {
-		cost.handleRead = func() { connection.remote.socket.instance.answerHeartbeat(i.process.name, envelope.Heartbeat) }
+		cost.handleRead = func(reader *instance) { reader.answerHeartbeat(i.process.name, envelope.Heartbeat) }
 	}
 	connection.socket.sendMessage(cost, func() { connection.deliverEnvelope(envelope) })
 }
@@ -56,7 +56,8 @@ func (c *meshConnection) deliverEnvelope(envelope *wire.Envelope) {
 // answerHeartbeat sends the interim reply of a limitedNode from its goroutines, if one is due.
 func (i *instance) answerHeartbeat(address string, heartbeat *wire.Heartbeat) {
 	reply, peer := i.node.AnswerHeartbeat(i.sim.scheduler.Now(), heartbeat), i.peers[address]
-	if reply == nil || peer == nil {
+	// A connection that this node is still dialling has no remote instance.
+	if reply == nil || peer == nil || peer.connections[0].socket.remote.instance == nil {
 		return
 	}
 	connection, envelope := peer.connections[0], &wire.Envelope{InterimReply: reply}

@@ -22,7 +22,7 @@ type messageCost struct {
 	transfer, handling time.Duration
 	isUrgent           bool
 	// handleRead, if it is set, runs on the goroutine that has read the message.
-	handleRead func()
+	handleRead func(reader *instance)
 }
 
 // estimateEnvelope returns the cost of an envelope that shares its TCP segment with an earlier one.

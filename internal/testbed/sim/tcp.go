@@ -161,7 +161,10 @@ func (s *socket) transmitMessage(cost messageCost, handleArrival func()) {
 func (s *socket) close() {
 	s.send(0, func() {
 		s.remote.markClosed()
-		s.remote.handleClose()
+		// A limitedNode can end before it has transmitted its dial, so that nobody has accepted.
+		if s.remote.handleClose != nil {
+			s.remote.handleClose()
+		}
 	})
 	s.markClosed()
 }
