@@ -12,6 +12,9 @@ node:
   # A room's first standby is in another zone than its owner whenever a node is up there.
   # Above about 60 nodes, only those of the owner's cell count (docs/placement.md).
   # zone: rack-a
+  # Rooms are placed in the region that is nearest to their members. Set it on every forwarding
+  # node and gateway, or on none. Each zone lies in one region.
+  # region: eu
   # The default is the host name.
   # name: media-01
 

@@ -53,6 +53,7 @@ func (c claimSet) decodeAccessClaims() (claims AccessClaims, err error) {
 	err = cmp.Or(err,
 		rights.decodeClaim("publish", &claims.Rights.CanPublish), rights.decodeClaim("subscribe", &claims.Rights.CanSubscribe),
 		rights.decodeClaim("data", &claims.Rights.CanSendData))
+	claims.Region = c.getRegion()
 	return claims, cmp.Or(err, claims.validate())
 }
 

@@ -68,6 +68,8 @@ type AccessClaims struct {
 	Rights Rights `json:"rights"`
 	// SizeHint is the expected number of members, or 0 if it is unknown.
 	SizeHint int `json:"sizeHint,omitempty"`
+	// Region is the one that the member is nearest to. If it is empty or no node is in it, the gateway's applies.
+	Region string `json:"region,omitempty"`
 }
 
 // ResumeClaims tie a connection to an existing roster entry. A resume token
@@ -190,7 +192,8 @@ func (c *AccessClaims) validate() error {
 	case c.SizeHint < 0:
 		return fmt.Errorf("sizeHint %d is negative", c.SizeHint)
 	}
-	return errors.Join(validateName("room", c.Room), validateName("identity", c.Identity), validateName("name", c.Name))
+	return errors.Join(validateName("room", c.Room), validateName("identity", c.Identity), validateName("name", c.Name),
+		ValidateRegion("region", c.Region))
 }
 
 func validateName(field, value string) error {

@@ -37,10 +37,11 @@ func newTokenCommand() *cobra.Command {
 	flags.StringVar(&options.claims.Name, "name", "", "Display name. Default: the holder chooses one.")
 	flags.StringSliceVar(&options.rights, "rights", []string{"publish", "subscribe", "data"}, "What the holder may do.")
 	flags.IntVar(&options.claims.SizeHint, "size-hint", 0, "Expected number of members, which guides the room's placement.")
+	flags.StringVar(&options.claims.Region, "region", "", "Region that the holder is nearest to. Default: that of the gateway.")
 	flags.DurationVar(&options.lifetime, "ttl", time.Hour, "How long the token is valid. A call outlives its token.")
 	flags.StringSliceVar(&options.gatewayURLs, "url", nil, "Print a meeting link to these gateways instead of the bare token.")
 	flags.BoolVar(&options.isAdmin, "admin", false, "Mint a token for the server API and the status page.")
-	for _, accessFlag := range []string{"room", "name", "rights", "size-hint", "url"} {
+	for _, accessFlag := range []string{"room", "name", "rights", "size-hint", "region", "url"} {
 		command.MarkFlagsMutuallyExclusive("admin", accessFlag)
 	}
 	source := addConfigFlags(command, "secrets.token_key_files")

@@ -40,10 +40,10 @@ func (c *Cluster) addProcess(role config.Role, index int) error {
 			return err
 		}
 	}
-	// No process is told process.Region, because no configuration key takes it.
 	process.settings = map[string]string{
 		"node.name":                         process.Name,
 		"node.zone":                         process.Zone,
+		"node.region":                       process.Region,
 		"secrets.tls_directory":             process.TLSDirectory,
 		"secrets.token_key_files":           c.TokenKeyFile,
 		string(role) + ".monitoring_listen": ports.getAddress(monitoringPortOffset),

@@ -44,6 +44,7 @@ func (c *Connection) handleJoin(join *protocol.Join) *protocol.Error {
 		return refusal
 	}
 	c.state = wire.Attach{Room: claims.Room, Attempt: join.Attempt, Member: newRecord(join, claims, period)}
+	c.state.Member.Region = g.getMemberRegion(claims.Region)
 	if refusal == nil {
 		c.enterRoute(claims.SizeHint)
 		return nil

@@ -60,7 +60,7 @@ func (g *Gateway) sendAlerts() {
 	}
 	envelope := &wire.Envelope{Alert: &wire.Alert{Addresses: addresses}}
 	for range relayCount {
-		if relay := g.chooseNode(excluded, 0); relay != nil {
+		if relay := g.chooseNode(g.linkList, excluded, 0); relay != nil {
 			relay.send(envelope)
 			excluded = append(excluded, relay)
 		}

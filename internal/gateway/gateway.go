@@ -10,6 +10,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/generation"
 	"github.com/curvato/steadycall/internal/cluster/liveness"
+	"github.com/curvato/steadycall/internal/cluster/placement"
 	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/store"
@@ -20,7 +21,7 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-// Config configures a Gateway. Every field but ExpectsData is required.
+// Config configures a Gateway. Every field but ExpectsData and Region is required.
 type Config struct {
 	Loop    *eventloop.Loop
 	Network wire.Network
@@ -33,6 +34,8 @@ type Config struct {
 	MaxConnections int
 	// ExpectsData makes an empty store a loss, and never a first installation.
 	ExpectsData bool
+	// Region is empty in a cluster without regions.
+	Region string
 }
 
 // Gateway is one gateway process. All its methods run on Config.Loop.
@@ -42,6 +45,7 @@ type Gateway struct {
 	monitor  *liveness.Monitor
 	store    *generation.Guard
 	registry *registry.View
+	regions  regionMap
 	links    sorted.Map[string, *nodeLink]
 	// knownNodes holds, by address, the nodes that are or recently were registered.
 	knownNodes       sorted.Map[string, *knownNode]
@@ -90,6 +94,7 @@ func New(config Config) *Gateway {
 		routes: map[string]*route{}, roomOwners: map[string]*nodeLink{}, attachments: map[uint64]*Connection{}, adminCalls: map[uint64]*adminCall{},
 		errorCounts: map[protocol.ErrorCode]uint64{}, queuedReads: map[string][]rosterCallback{},
 	}
+	g.regions.distances = placement.NewDistances(config.Region)
 	g.unauthenticated.Limit = max(minUnauthenticatedLimit, config.MaxConnections/4)
 	g.monitor = liveness.New(g.loop, config.Network, g.checkLinks)
 	g.silenceTimer = g.loop.NewTimer(g.reportSilentRooms)
@@ -129,6 +134,7 @@ func (g *Gateway) HandleEnvelope(address string, envelope *wire.Envelope) {
 		}
 	case envelope.HeartbeatReply != nil:
 		g.monitor.HandleReply(address, envelope.HeartbeatReply)
+		g.measureDistance(address, envelope.HeartbeatReply)
 		g.replyTime = g.monitor.GetRunningTime()
 		if link := g.links.Get(address); link != nil {
 			link.handleReply(envelope.HeartbeatReply)

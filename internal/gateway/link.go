@@ -78,6 +78,7 @@ func (g *Gateway) handleRegistryChange(updated []*registry.Node) {
 		g.dialInactiveNodes()
 	}
 	g.rememberNodes(updated)
+	g.updateRegions()
 	for _, node := range updated {
 		if link := g.links.Get(node.Address); link == nil {
 			g.unlinked = append(g.unlinked, node.Address)
@@ -109,19 +110,24 @@ func (g *Gateway) checkLinks() {
 	}
 }
 
-// chooseNode returns the node that should locate or own a room with sizeHint, or nil.
-func (g *Gateway) chooseNode(excluded []*nodeLink, sizeHint int) *nodeLink {
-	index := placement.ChooseOwner(g.config.Random, len(g.linkList), func(index int) (placement.Candidate, bool) {
-		link := g.linkList[index]
-		candidate := placement.Candidate{Load: link.peer.Load, IsStale: g.loop.Now().Sub(link.peer.AnsweredTime) > maxLoadAge, SizeHint: sizeHint}
-		candidate.Load.ReservedCount += link.pendingCount
-		candidate.Load.GrowthCount += link.pendingCount
-		return candidate, link.acceptsRooms() && !slices.Contains(excluded, link)
+// chooseNode returns the one of links that should locate or own a room with sizeHint, or nil.
+func (g *Gateway) chooseNode(links, excluded []*nodeLink, sizeHint int) *nodeLink {
+	index := placement.ChooseOwner(g.config.Random, len(links), func(index int) (placement.Candidate, bool) {
+		link := links[index]
+		return link.describeCandidate(sizeHint), link.acceptsRooms() && !slices.Contains(excluded, link)
 	})
 	if index < 0 {
 		return nil
 	}
-	return g.linkList[index]
+	return links[index]
+}
+
+func (l *nodeLink) describeCandidate(sizeHint int) placement.Candidate {
+	isStale := l.gateway.loop.Now().Sub(l.peer.AnsweredTime) > maxLoadAge
+	candidate := placement.Candidate{Load: l.peer.Load, IsStale: isStale, SizeHint: sizeHint}
+	candidate.Load.ReservedCount += l.pendingCount
+	candidate.Load.GrowthCount += l.pendingCount
+	return candidate
 }
 
 func (l *nodeLink) acceptsRooms() bool { return l.peer.IsUp(nodeTimeout) && !l.peer.Load.IsDraining }

@@ -25,10 +25,10 @@ func (r *route) chooseResolver() *nodeLink {
 	}
 	if r.owner.Address == "" || len(links) <= maxUnrestrictedNodes {
 		// A node that takes no room stays the least loaded.
-		if link := r.gateway.chooseNode(append(slices.Clip(r.refusingLinks), r.failedLink), sizeHint); link != nil {
+		if link := r.chooseNearestNode(append(slices.Clip(r.refusingLinks), r.failedLink), sizeHint); link != nil {
 			return link
 		}
-		return r.gateway.chooseNode(r.refusingLinks, sizeHint)
+		return r.chooseNearestNode(r.refusingLinks, sizeHint)
 	}
 	getHash := func(text string) int { return int(crc32.ChecksumIEEE([]byte(text)) >> 1) }
 	// The links are in address order at every gateway. Spacing the resolvers keeps them out of one rack.
@@ -40,7 +40,7 @@ func (r *route) chooseResolver() *nodeLink {
 			return link
 		}
 	}
-	return r.gateway.chooseNode(r.refusingLinks, sizeHint)
+	return r.chooseNearestNode(r.refusingLinks, sizeHint)
 }
 
 // chooseDrainingNode returns a node to ask for the owner of a room that has members, although it accepts no new room, or nil.

@@ -59,6 +59,8 @@ type route struct {
 	ownerChangeTime eventloop.Time
 	denialTime      eventloop.Time
 	sizeHint        int
+	// region is that of the first join through this gateway, or empty.
+	region string
 	// locateID is that of the latest Locate, and askedUsers the admitted users at that time.
 	locateID   uint64
 	askedUsers []routeUser
@@ -258,7 +260,7 @@ func (r *route) handleRefusal(refusal *protocol.Error) {
 	hasCandidate := slices.ContainsFunc(r.gateway.linkList, func(link *nodeLink) bool {
 		return link.acceptsRooms() && !link.peer.Load.IsStoreIsolated && !slices.Contains(r.refusingLinks, link)
 	})
-	if len(r.refusingLinks) >= maxRefusalCount || !hasCandidate {
+	if len(r.refusingLinks) >= r.gateway.getRefusalLimit() || !hasCandidate {
 		r.refusingLinks = nil
 		for _, user := range r.users.ListValues() {
 			if !user.isAdmitted() {

@@ -99,6 +99,7 @@ func (s *server) buildControlConfig(candidates []mediaplane.Candidate) control.C
 		Name:            settings.Node.Name,
 		Address:         settings.SFU.ClusterAdvertise,
 		Zone:            settings.Node.Zone,
+		Region:          settings.Node.Region,
 		Candidates:      candidates,
 		Fingerprint:     s.media.GetFingerprint(),
 		MaxParticipants: settings.SFU.MaxParticipants,

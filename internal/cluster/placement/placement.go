@@ -26,6 +26,13 @@ type Candidate struct {
 	SizeHint int
 }
 
+// CanServe reports whether the node has capacity for the room, and no fault that outweighs a longer distance.
+func (c Candidate) CanServe() bool {
+	load := c.Load
+	return load.GetFreeCount() >= GetExpectedSize(c.SizeHint, load.Capacity) &&
+		!load.IsStoreUnreachable && !load.IsStoreIsolated && !load.HasMediaFault && !load.IsMediaSilent
+}
+
 // ChooseOwner returns the index of the best of a few random nodes among count,
 // or -1 if none is eligible. It keeps looking while every node seen is stale, full or degraded.
 func ChooseOwner(random *rand.Rand, count int, getCandidate func(index int) (candidate Candidate, isEligible bool)) int {

@@ -29,6 +29,8 @@ type Node struct {
 	// Address is the advertised cluster address.
 	Address string `json:"address"`
 	Zone    string `json:"zone"`
+	// Region is empty in a cluster without regions.
+	Region string `json:"region,omitempty"`
 	// Incarnation identifies one start of the process.
 	Incarnation uint64          `json:"incarnation"`
 	Candidates  []ice.Candidate `json:"candidates"`

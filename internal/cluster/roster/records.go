@@ -128,6 +128,8 @@ type Record struct {
 	WithheldSources protocol.Publishing `json:"withheldSources,omitzero"`
 	// Token is the period of the join's access token. An older program writes none.
 	Token protocol.TokenPeriod `json:"token,omitzero"`
+	// Region is the token's claim or that of the join's gateway. It is empty in a cluster without regions.
+	Region string `json:"region,omitempty"`
 }
 
 // Change is one entry of the log.

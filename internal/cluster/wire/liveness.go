@@ -38,6 +38,8 @@ type HeartbeatReply struct {
 	RoomVersions RoomVersions
 	// DataDemand is set for a gateway.
 	DataDemand DataDemand
+	// RegionRoundTrips are from the node's region.
+	RegionRoundTrips []RegionRoundTrip
 }
 
 // Alert names nodes whose heartbeat reply to one gateway is late. That gateway

@@ -38,6 +38,7 @@ func Run(ctx context.Context, process *role.Process) error {
 		Logger:         process.Logger,
 		Keyring:        process.Keyring,
 		MaxConnections: maxConnections,
+		Region:         process.Config.Node.Region,
 		ExpectsData:    process.Config.Store.ExpectsData,
 	})
 	peer.Start(core)

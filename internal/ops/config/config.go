@@ -35,9 +35,10 @@ type Config struct {
 
 // Node identifies one process.
 type Node struct {
-	Name string
-	Zone string
-	IP   string
+	Name   string
+	Zone   string
+	Region string
+	IP     string
 }
 
 // Log configures logging.
@@ -108,6 +109,7 @@ func (c *Config) defineSettings(settings *pflag.FlagSet) {
 	hostname, _ := os.Hostname() // Validate reports an empty name.
 	settings.StringVar(&c.Node.Name, "node.name", hostname, "Name of this process in logs and on the status page.")
 	settings.StringVar(&c.Node.Zone, "node.zone", "", "Failure zone. A room's standby is in another zone than its owner whenever one exists.")
+	settings.StringVar(&c.Node.Region, "node.region", "", "Region, such as eu. Rooms are placed near their members. Set it on every node and gateway, or on none.")
 	settings.StringVar(&c.Node.IP, "node.ip", "", "IP address of this host. With the port of a listen key, it is the default of the matching advertise key.")
 
 	settings.StringVar(&c.Log.Level, "log.level", "info", "Lowest level logged: debug, info, warn or error.")

@@ -51,7 +51,7 @@ store: {endpoints: [file:1, file:2]}
 	if err != nil {
 		t.Fatal(err)
 	}
-	expected := []any{Node{"flag", "variable", "192.0.2.1"}, 7, []string{"a:1", "b:2"}, filepath.Join(filepath.Dir(path), "tls"), []string{"192.0.2.1:7890"}}
+	expected := []any{Node{Name: "flag", Zone: "variable", IP: "192.0.2.1"}, 7, []string{"a:1", "b:2"}, filepath.Join(filepath.Dir(path), "tls"), []string{"192.0.2.1:7890"}}
 	actual := []any{config.Node, config.SFU.MaxParticipants, config.Store.Endpoints, config.Secrets.TLSDirectory, config.SFU.MediaAdvertise}
 	if !reflect.DeepEqual(actual, expected) {
 		t.Errorf("expected %v, actual %v", expected, actual)

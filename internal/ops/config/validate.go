@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/curvato/steadycall/protocol"
 )
 
 // fillAdvertisedAddresses derives each empty advertise key from its listen key and node.ip.
@@ -51,6 +53,7 @@ func (c *Config) validateValues() error {
 	problems := []error{
 		checkChoice("log.level", c.Log.Level, "debug", "info", "warn", "error"),
 		checkChoice("log.format", c.Log.Format, "text", "json"),
+		protocol.ValidateRegion("node.region", c.Node.Region),
 		checkRange("gateway.max_connections", float64(c.Gateway.MaxConnections), 1, math.MaxInt32),
 		checkRange("sfu.workers", float64(c.SFU.Workers), 0, 256),
 		checkRange("sfu.max_participants", float64(c.SFU.MaxParticipants), 0, math.MaxInt32),

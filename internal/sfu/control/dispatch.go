@@ -17,6 +17,7 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 		n.handleHeartbeat(address, envelope.Heartbeat)
 	case envelope.HeartbeatReply != nil:
 		n.monitor.HandleReply(address, envelope.HeartbeatReply)
+		n.measureDistance(address, envelope.HeartbeatReply)
 		n.mergePeerStatus(address, envelope.HeartbeatReply.Store)
 		n.handlePeerReply(address, envelope.HeartbeatReply.Load)
 	case envelope.InterimReply != nil:

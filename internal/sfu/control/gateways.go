@@ -36,6 +36,7 @@ func (n *Node) handleHeartbeat(address string, heartbeat *wire.Heartbeat) {
 		} else {
 			reply.Load.OtherDrainCount = n.countOtherDrains(address)
 		}
+		reply.RegionRoundTrips = n.distances.ListMeasured()
 		n.send(address, &wire.Envelope{HeartbeatReply: reply})
 	})
 }

@@ -47,7 +47,9 @@ type Config struct {
 	// Address is the advertised cluster address. It is unique in the cluster.
 	Address string
 	// Zone is the failure zone. A standby is in another zone whenever one exists.
-	Zone       string
+	Zone string
+	// Region is empty in a cluster without regions.
+	Region     string
 	Candidates []mediaplane.Candidate
 	// RelayAddress is where other nodes reach the media port.
 	RelayAddress netip.AddrPort
@@ -84,6 +86,7 @@ type Node struct {
 	clock       *storeclock.Reader
 	registry    *registry.View
 	retirements *registry.Retirements
+	distances   *placement.Distances
 	workers     *scheduler.Pool
 	cluster     *detector.Cluster
 	mediaPath   *detector.MediaPath
@@ -122,14 +125,16 @@ type Node struct {
 	// unreliableUntil ends the detector.UnreliablePeriod after this node last lost a room unplanned.
 	unreliableUntil eventloop.Time
 	refusalCount    uint64
+	// regionProblem is the latest error of registry.CheckRegions, or empty.
+	regionProblem string
 }
 
 // New starts a Node, which registers itself in the store.
 func New(config Config) *Node {
 	n := &Node{
-		config: config, loop: config.Loop, logger: config.Logger,
+		config: config, loop: config.Loop, logger: config.Logger, distances: placement.NewDistances(config.Region),
 		self: registry.Node{
-			Name: config.Name, Address: config.Address, Zone: config.Zone,
+			Name: config.Name, Address: config.Address, Zone: config.Zone, Region: config.Region,
 			Incarnation: config.Random.Uint64() | 1, Candidates: config.Candidates,
 		},
 	}

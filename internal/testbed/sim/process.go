@@ -85,7 +85,7 @@ func (s *simulation) createProcesses(role string, count int, locate func(index i
 	return processes
 }
 
-// startInstance builds the configuration of a gateway or node. Neither is told its region, which is in process.location.
+// startInstance builds the configuration of a gateway or node.
 func (s *simulation) startInstance(process *process) {
 	i := &instance{
 		sim: s, process: process, loop: eventloop.New(s.scheduler.Now()),
@@ -95,10 +95,11 @@ func (s *simulation) startInstance(process *process) {
 	process.instance = i
 	logger := s.logger.With("process", process.name)
 	storeClient := &storeClient{cluster: s.store, instance: i, isSearching: true}
+	region := s.plan.Scenario.Cluster.GetRegionName(process.location.Region)
 	if process.role == harness.RoleGateway {
 		i.gateway = gateway.New(gateway.Config{
 			Loop: i.loop, Network: i, Store: storeClient, Random: s.forkRandom(), Logger: logger, Keyring: s.keyring,
-			MaxConnections: gateway.DefaultMaxConnections, ExpectsData: s.isInstalled(),
+			MaxConnections: gateway.DefaultMaxConnections, ExpectsData: s.isInstalled(), Region: region,
 		})
 		i.handler = i.gateway
 	} else {
@@ -109,7 +110,7 @@ func (s *simulation) startInstance(process *process) {
 		fingerprint := i.startWorkers()
 		i.node = control.New(control.Config{
 			Loop: i.loop, Network: i, Store: storeClient, Workers: workerSet{i}, Random: s.forkRandom(), Logger: logger,
-			Name: process.name, Address: process.name, Zone: process.zone, Fingerprint: fingerprint,
+			Name: process.name, Address: process.name, Zone: process.zone, Region: region, Fingerprint: fingerprint,
 			Candidates:      []mediaplane.Candidate{{Address: process.mediaAddress, Protocol: ice.ProtocolUDP}},
 			RelayAddress:    process.mediaAddress,
 			MaxParticipants: cluster.NodeMaxParticipants, EgressLimit: cluster.NodeEgress, ExpectsData: s.isInstalled(),
