@@ -45,10 +45,21 @@ func (g *Group) runAfterClaimWindow(links []*Link, callback func()) {
 	readStore(func() {
 		// A standby whose connection has closed takes over at once, so it has claimed by now if the store was healthy.
 		isSilent := slices.ContainsFunc(links, func(link *Link) bool { return link.mayBeClaiming() && !link.Peer.IsClosed })
-		if !isSilent && !config.HasStoreFailed() && !config.WasStoreLate() {
-			callback()
-		} else {
+		switch {
+		case isSilent || config.HasStoreFailed():
 			g.loop.RunAfter(claimWindow, func() { readStore(callback) })
+		case config.WasStoreLate() && !g.source.HasWaitingRestriction():
+			g.optionalWindow = g.loop.RunAfter(claimWindow, func() { readStore(callback) })
+		default:
+			callback()
 		}
 	})
+}
+
+// endOptionalWindow spares a restriction the window that only a late reply of the store has caused. A crash causes
+// such a reply far more often than a partition does, since all of the node's rooms commit at once.
+func (g *Group) endOptionalWindow() {
+	if g.optionalWindow != nil && g.optionalWindow.IsSet() {
+		g.optionalWindow.SetAfter(0)
+	}
 }

@@ -24,7 +24,8 @@ func (l *Link) isCutOffFromClients() bool {
 	if g.source.GetMove().Target == l || g.loop.Now().Sub(l.creationTime) < ProtectionTimeout {
 		return false
 	}
-	return !l.CanReachAnyClient() && g.hasMember(g.IsProtected)
+	return !l.CanReachAnyClient() &&
+		slices.ContainsFunc(g.standbys, func(other *Link) bool { return other.IsLive() && other.CanReachAnyClient() })
 }
 
 // CanReachAnyClient reports whether the peer at address has a checked path in some room of this node.

@@ -80,7 +80,9 @@ type Group struct {
 	standbys, appointed []*Link
 	lossTime            eventloop.Time
 	fetch               payloadFetch
-	isClosed            bool
+	// optionalWindow is the timer of the latest claimWindow that a restriction may end, or nil.
+	optionalWindow *eventloop.Timer
+	isClosed       bool
 }
 
 // GroupConfig configures a Group.
@@ -179,7 +181,9 @@ func (g *Group) SendChanges() {
 }
 
 // RequestVersionAcks schedules a message to each standby that has not acknowledged rosterVersion.
+// A restriction waits for them, and for the drop of the failed ones.
 func (g *Group) RequestVersionAcks(rosterVersion uint64) {
+	g.endOptionalWindow()
 	for _, link := range g.standbys {
 		if link.ackedVersion < rosterVersion {
 			link.scheduleMessage()

@@ -37,6 +37,8 @@ type Link struct {
 	isFailedSuccessor bool
 	// paths holds the standby's latest report on each client.
 	paths map[protocol.MemberID]*wire.StandbyPath
+	// checkedCount counts those that are checked. It spares CanReachAnyClient a scan of a room whose clients have gone.
+	checkedCount int
 
 	ackedVersion                              uint64
 	sequence, ackedSequence, snapshotSequence uint64
@@ -107,10 +109,22 @@ func (l *Link) HasChecked(member *wire.MemberState) bool {
 }
 
 // CanReachAnyClient reports whether CanReach holds for some member.
-func (l *Link) CanReachAnyClient() bool { return l.group.hasMember(l.CanReach) }
+func (l *Link) CanReachAnyClient() bool { return l.checkedCount > 0 && l.group.hasMember(l.CanReach) }
 
 // HandlePath takes the standby's report on a present session.
-func (l *Link) HandlePath(path *wire.StandbyPath) { l.paths[path.Key.MemberID] = path }
+func (l *Link) HandlePath(path *wire.StandbyPath) {
+	l.removePath(path.Key.MemberID)
+	if l.paths[path.Key.MemberID] = path; path.IsChecked {
+		l.checkedCount++
+	}
+}
+
+func (l *Link) removePath(id protocol.MemberID) {
+	if path := l.paths[id]; path != nil && path.IsChecked {
+		l.checkedCount--
+	}
+	delete(l.paths, id)
+}
 
 func (l *Link) stop() {
 	l.timer.Stop()
@@ -186,7 +200,7 @@ func (l *Link) takeChanges(message *wire.Replication) {
 			message.Members = append(message.Members, *member)
 		} else {
 			message.RemovedIDs = append(message.RemovedIDs, id)
-			delete(l.paths, id)
+			l.removePath(id)
 		}
 	}
 	l.changeDueTime = l.group.loop.Now().Add(secondStandbyInterval)
