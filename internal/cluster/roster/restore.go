@@ -107,50 +107,47 @@ func replaceRoom(loop *eventloop.Loop, target store.Store, stored Header, source
 			done(err)
 			return
 		}
-		w.operations = listDifference(result.Entries[0], listMemberPuts(source))
-		if stored.IsOtherRoom(w.header) {
-			w.operations = slices.Insert(w.operations, 0, schema.NewPrefixOperation(store.Delete, GetMessagePrefix(room)))
-		}
-		w.operations = append(w.operations, w.header.listTombstonePuts()...)
-		for _, removal := range source.Removals {
-			w.operations = append(w.operations, removal.newPut(room))
-		}
-		for _, attempts := range source.Attempts {
-			w.operations = append(w.operations, attempts.newPut(room))
-		}
-		if w.mustDeleteLog = stored.IsStored(); w.mustDeleteLog {
-			w.operations = append(w.operations, schema.NewPrefixOperation(store.Delete, getLogPrefix(room)))
-		}
-		w.writeNextBatch()
+		listMemberWrites(loop, result.Entries[0], source, func(operations []store.Operation) {
+			if stored.IsOtherRoom(w.header) {
+				w.operations = append(w.operations, schema.NewPrefixOperation(store.Delete, GetMessagePrefix(room)))
+			}
+			w.operations = slices.Concat(w.operations, operations, w.header.listTombstonePuts())
+			for _, removal := range source.Removals {
+				w.operations = append(w.operations, removal.newPut(room))
+			}
+			eventloop.VisitInSteps(loop, source.Attempts, func(attempts Attempts) {
+				w.operations = append(w.operations, attempts.newPut(room))
+			}, func() {
+				if w.mustDeleteLog = stored.IsStored(); w.mustDeleteLog {
+					w.operations = append(w.operations, schema.NewPrefixOperation(store.Delete, getLogPrefix(room)))
+				}
+				w.writeNextBatch()
+			})
+		})
 	})
 }
 
-func listMemberPuts(source *Copy) (puts []store.Operation) {
-	for _, record := range source.Members {
-		puts = append(puts, schema.NewPut(getMemberKey(source.Header.Room, record.ID), record))
-	}
-	return puts
-}
-
-// listDifference returns the operations that turn the stored entries into those of puts.
-func listDifference(stored []store.Entry, puts []store.Operation) (operations []store.Operation) {
+// listMemberWrites passes done the operations that turn the stored entries into the members of source.
+func listMemberWrites(loop *eventloop.Loop, stored []store.Entry, source *Copy, done func([]store.Operation)) {
 	values := make(map[string][]byte, len(stored))
 	for _, entry := range stored {
 		values[entry.Key] = entry.Value
 	}
-	for _, put := range puts {
+	var puts, deletes []store.Operation
+	eventloop.VisitInSteps(loop, source.Members, func(record Record) {
+		put := schema.NewPut(getMemberKey(source.Header.Room, record.ID), record)
 		if !bytes.Equal(values[put.Key], put.Value) {
-			operations = append(operations, put)
+			puts = append(puts, put)
 		}
 		delete(values, put.Key)
-	}
-	var deletes []store.Operation
-	for _, entry := range stored {
-		if values[entry.Key] != nil {
-			deletes = append(deletes, store.Operation{Kind: store.Delete, Key: entry.Key})
+	}, func() {
+		for _, entry := range stored {
+			if values[entry.Key] != nil {
+				deletes = append(deletes, store.Operation{Kind: store.Delete, Key: entry.Key})
+			}
 		}
-	}
-	return append(deletes, operations...)
+		done(append(deletes, puts...))
+	})
 }
 
 // restoreWriter writes operations and then log, and header with the last of them. Each

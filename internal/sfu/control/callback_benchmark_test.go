@@ -18,15 +18,16 @@ var (
 )
 
 // BenchmarkLongestCallback takes one large room through every operation. For each, it reports the longest real time
-// for which one input, or the timers that are due together, hold the loop of a node and of a gateway.
+// for which one input, or the timers that are due together, hold a node's control loop.
 // Run it with -benchtime 1x.
 func BenchmarkLongestCallback(b *testing.B) {
 	memberCount := *callbackMemberCount
 	c := controltest.New(b, controltest.Options{NodeCount: 4, GatewayCount: 4, WorkerCount: 32, MaxParticipants: 8 * memberCount})
 	var clients []*client
+	var gatewayTime time.Duration
 	measure := func(name string, duration time.Duration, start func()) {
 		runtime.GC()
-		var nodeTime, gatewayTime time.Duration
+		var nodeTime time.Duration
 		c.ObserveCallback = func(p *process, elapsed time.Duration) {
 			if p.Node != nil {
 				nodeTime = max(nodeTime, elapsed)
@@ -36,7 +37,7 @@ func BenchmarkLongestCallback(b *testing.B) {
 		}
 		start()
 		c.Loop.RunFor(duration)
-		b.Logf("%-16s node %5.1f ms, gateway %5.1f ms", name, 1000*nodeTime.Seconds(), 1000*gatewayTime.Seconds())
+		b.ReportMetric(1000*nodeTime.Seconds(), "ms/"+name)
 	}
 	checkMemberCount := func(expected int) {
 		b.Helper()
@@ -113,6 +114,7 @@ func BenchmarkLongestCallback(b *testing.B) {
 	checkMemberCount(0)
 	measure("refill", time.Second, fill)
 	measure("end", 10*time.Second, func() { restrict("end") })
+	b.ReportMetric(1000*gatewayTime.Seconds(), "ms/any-gateway")
 	if slices.ContainsFunc(clients, func(member *client) bool { return !member.HasLeft }) {
 		b.Fatal("a member has not been told of the end")
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/store/memstore"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
@@ -62,6 +63,16 @@ func TestLargeRoomIsRecoveredFromTheStore(t *testing.T) {
 	waitForMedia(t, c, 10*time.Second, clients)
 	waitForConfirmations(c, clients)
 	checkSessionCount(t, clients, 2)
+	checkRoomWorks(t, c, observers)
+}
+
+func TestLargeRoomIsWrittenBackAfterALossOfTheStore(t *testing.T) {
+	t.Parallel()
+	c, clients, observers := startSteppedRoom(t)
+	loseStore(c, memstore.New())
+	c.Loop.RunFor(10 * time.Second)
+	c.CheckRosters(observers...)
+	checkSessionCount(t, clients, 1)
 	checkRoomWorks(t, c, observers)
 }
 
