@@ -20,3 +20,5 @@ The back-references were first removed within the one package. A script on `go/t
 `steadycall sim --seed 7` gave identical JSON reports before and after for `smoke`, `faults`, `difficult-links`, `all-hands`, `peak`, `overload`, `gray-failures` and `churn`, at reduced scales and durations.
 
 One trap: a retransmission's CSRC cannot come from the slot's tile, which may have changed without a new generation. The frame names its source instead.
+
+The forwarder has no benchmark of its own. `steadycall load scenarios/node-cost.yaml --seed 4601 --duration 30s`, four times each in turn on an idle machine of 32 cores, gave 385 to 438 participants a core before (median 421), and 377 to 446 after (median 426). Four of the forwarder's tests allocated 10,805 objects in it before, and 10,835 after.

@@ -41,6 +41,18 @@ A retransmission alone makes every loss over 200 ms late. The code is that of th
 
 A key for each epoch would repeat nonces when a restored store repeats an epoch. Each direction instead draws a 128-bit salt. The receiver's secret is the only one needed, so a new owner can reach every section from its replica, and tells them its own secret in its first datagram. Media counts only after the peer has echoed a recent time of the receiver, which also relates the clocks and defeats a recording.
 
+## Against partitions
+
+Before any control loop sent a topology, a throwaway patch made each of a node's four workers a section of its own. A room of 128 with 8 cameras, a third on weak links and one kill, in `sim`, seeds 13 and 14:
+
+| Between the workers | Worst-1% stall | Good links: stall, quality | Video gap at p99 |
+|---|---|---|---|
+| Partitions | 2.3, 2.4% | 0.02, 0.13%; 98, 94% | 520, 833 ms |
+| Bridges | 2.9, 2.5% | 0.17, 0.07%; 98, 96% | 589, 662 ms |
+| Bridges, 50 ms and 1% loss on each hop (seed 13) | 3.9% | 0.22%; 98% | 656 ms |
+
+The first two rows differ by less than their seeds do. The gap of seed 13 was 709 ms at first: a mirror held an inherited keyframe until it knew of each other layer's first packet, and learned that of an unsubscribed layer only with the next periodic state.
+
 ## What went wrong
 
 - A sender's round trip can be slightly negative. The decoder rejected that state, and the mirror expired after 5 s. The encoder now clamps what the decoder bounds.

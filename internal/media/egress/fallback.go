@@ -270,7 +270,7 @@ func (t *tile) getCoveredPlayoutDelay() time.Duration {
 			delay += 2*senderRTT + playoutMargin/2
 		}
 		if t.fallback != nil {
-			delay = min(delay, max(maxCoveredDelay-(link.Estimator.GetMinRTT()+senderRTT)/2, playoutMargin))
+			delay = min(delay, max(maxCoveredDelay-(link.Estimator.GetMinRTT()+senderRTT)/2-sender.GetRelayDelay(), playoutMargin))
 		}
 	}
 	return min(delay, maxPlayoutDelay).Round(50 * time.Millisecond)

@@ -368,3 +368,20 @@ func TestNoNonceRepeatsAcrossTakeovers(t *testing.T) {
 		t.Error("the last owner's pictures do not arrive")
 	}
 }
+
+func TestPlayoutDelayLeavesRoomForTheRelay(t *testing.T) {
+	call := newSectionCall(t, "a", "b")
+	sender, capabilities := call.addCamera(0), fallbackCapabilities
+	capabilities.HasPlayoutDelay = true
+	lossyLink := newLink(3*bwe.Mbps, 0.05)
+	lossyLink.Delay = 2 * goodLink.Delay
+	var viewers []*testClient
+	for index := range call.owners {
+		viewers = append(viewers, call.selectSection(index).addReceiver(sender.testClient, 180, lossyLink, capabilities))
+	}
+	call.loop.RunFor(10 * time.Second)
+	near, far := viewers[0].slots.AudioDelaysMillis[0], viewers[1].slots.AudioDelaysMillis[0]
+	if near-far != regionDelay.Milliseconds() {
+		t.Errorf("expected playout delays that differ by the relay's %v, actual %d and %d ms", regionDelay, near, far)
+	}
+}

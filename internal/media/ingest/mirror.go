@@ -1,7 +1,9 @@
 package ingest
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/capture"
@@ -17,6 +19,7 @@ import (
 type SenderState struct {
 	// sessionID changes when the member's streams start anew.
 	sessionID        uint64
+	copyTime         eventloop.Time
 	publishing       protocol.Publishing
 	encodings        protocol.Encodings
 	uplink, downlink bwe.Summary
@@ -42,7 +45,7 @@ type streamState struct {
 // GetSenderState returns a copy that any thread may read.
 func (u *Uplink) GetSenderState(sessionID uint64) *SenderState {
 	state := &SenderState{
-		sessionID:  sessionID,
+		sessionID: sessionID, copyTime: u.engine.Loop.Now(),
 		publishing: protocol.Publishing{Microphone: u.Microphone.IsPublished, Camera: u.tracks[0].isPublished, Screen: u.tracks[1].isPublished},
 		encodings:  u.encodings.encodings, uplink: u.steering.estimator.GetSummary(), downlink: u.downlink.Estimator.GetSummary(),
 		clock: u.clock, streams: make([]streamState, len(u.bindings)), presence: u.client.Presence,
@@ -92,6 +95,9 @@ func (m *Mirror) Close() { m.uplink.Close() }
 // IsSameSession reports whether state continues the streams of the mirror.
 func (m *Mirror) IsSameSession(state *SenderState) bool { return state.sessionID == m.sessionID }
 
+// GetRelayDelay returns how long the sender's packets need from its node to this one, or 0 if that is the same.
+func (u *Uplink) GetRelayDelay() time.Duration { return u.relayDelay }
+
 // GetInputTime returns when the sender's node last heard the client, as far as is known here.
 func (m *Mirror) GetInputTime() eventloop.Time { return m.client.Presence.InputTime }
 
@@ -101,6 +107,10 @@ func (m *Mirror) SetState(state *SenderState) {
 	u.encodings.encodings, m.client.Presence = state.encodings, state.presence
 	if m.isRemote {
 		u.clock.Follow(state.clock)
+		// A first state may have waited for its subscriber, and any other for a repair.
+		const maxRise = 10 * time.Millisecond
+		delay := max(u.engine.Loop.Now().Sub(state.copyTime), 1)
+		u.relayDelay = min(delay, cmp.Or(u.relayDelay, delay)+maxRise)
 	} else {
 		u.clock = state.clock
 	}
@@ -117,8 +127,8 @@ func (m *Mirror) SetState(state *SenderState) {
 		}
 		if stream := u.getStream(u.findBinding(copied.SSRC)); stream != nil {
 			stream.Clock.Follow(copied.clock)
-			if stream.firstPacketTime == 0 {
-				stream.firstTimestamp, stream.firstPacketTime = copied.firstTimestamp, copied.firstPacketTime
+			if stream.firstPacketTime == 0 && copied.firstPacketTime != 0 && copied.MediaIndex != profile.MicrophoneIndex {
+				u.streams[copied.MediaIndex-profile.CameraIndex][copied.Layer].recordFirstPacket(copied.firstPacketTime, copied.firstTimestamp)
 			}
 		}
 	}

@@ -19,7 +19,7 @@ func (s *SenderState) Code(c *coding.Coder) {
 		&presence.IsOffline, &presence.IsUnreachable, &presence.WasCameraSilent, &s.steadiness.isConfirmed)
 	coding.CodeInteger(c, &s.sessionID)
 	for _, instant := range [...]*eventloop.Time{
-		&presence.InputTime, &presence.ReturnTime, &s.steadiness.spikeTime, &s.steadiness.queueTime, &s.takeoverTime,
+		&presence.InputTime, &presence.ReturnTime, &s.steadiness.spikeTime, &s.steadiness.queueTime, &s.takeoverTime, &s.copyTime,
 	} {
 		c.CodeTime(instant)
 	}

@@ -174,6 +174,10 @@ func (s *VideoStream) listSiblingStreams() []*VideoStream {
 // recordFirstPacket takes the stream's first original packet, for which another layer's keyframe may be waiting.
 func (s *VideoStream) recordFirstPacket(now eventloop.Time, timestamp uint32) {
 	s.firstTimestamp, s.firstPacketTime = timestamp, now
+	// A mirror on another node may get no packet of this layer.
+	if s.sender.isInherited && !s.sender.isMirror {
+		s.sender.observer.HandleClockChange()
+	}
 	for _, other := range s.listSiblingStreams() {
 		if other != nil && other != s && s.sender.isInherited {
 			other.holdTimer.SetNoLaterThan(now)

@@ -51,6 +51,7 @@ type Uplink struct {
 	replayRange     replayRange
 	// isMirror marks the copy of an uplink in another partition of its room.
 	isMirror   bool
+	relayDelay time.Duration
 	meter      uplinkMeter
 	steering   steering
 	Microphone Microphone
