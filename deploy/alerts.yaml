@@ -77,6 +77,10 @@ groups:
         expr: rate(steadycall_sfu_dropped_packets_total{cause="socket_overflow"}[5m]) > 1
         for: 5m
         labels: {severity: warning}
+      - alert: SteadycallSectionsUnreachable
+        expr: rate(steadycall_sfu_forwarding_events_total{kind="overdue_section_reports"}[2m]) > 0
+        for: 3m
+        labels: {severity: critical}
       - alert: SteadycallWebhooksDropped
         expr: increase(steadycall_webhook_events_total{outcome="dropped"}[10m]) > 0
         labels: {severity: warning}

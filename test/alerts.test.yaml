@@ -367,6 +367,14 @@ tests:
       - expr: group by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples: [{labels: '{alertname="SteadycallSocketOverflow"}', value: 1}]
+  - name: blocked relay
+    interval: 1m
+    input_series:
+      - {series: 'steadycall_sfu_forwarding_events_total{instance="a",kind="overdue_section_reports"}', values: 0+1200x20}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="SteadycallSectionsUnreachable"}', value: 1}]
   - name: dropped webhook
     interval: 1m
     input_series:

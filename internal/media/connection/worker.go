@@ -20,6 +20,8 @@ type Counters struct {
 	// ReportedPackets counts the sent packets that it has covered, and LostPackets those that had not arrived.
 	ReportedPackets uint64
 	LostPackets     uint64
+	// OverdueSectionReports rises at each tick for each other section of a room that has not been heard for seconds.
+	OverdueSectionReports uint64
 }
 
 // Worker is what the sessions of one event loop share.

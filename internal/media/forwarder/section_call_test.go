@@ -35,6 +35,7 @@ type sectionOwner struct {
 	relay.Section
 
 	partitions [2]*forwarder.Room
+	engines    [2]*forwarder.Engine
 	speakers   protocol.Speakers
 	isDown     bool
 	// sentBytes is by the index of the receiving section.
@@ -58,7 +59,8 @@ func (c *sectionCall) addNode(section relay.Section, loop *eventloop.Loop) *sect
 	owner.Address = netip.AddrPortFrom(netip.IPv6Loopback(), uint16(len(c.nodes)))
 	c.nodes = append(c.nodes, owner)
 	for index := range owner.partitions {
-		owner.partitions[index] = forwarder.NewEngine(loop).NewRoom(forwarder.RoomConfig{
+		owner.engines[index] = forwarder.NewEngine(loop)
+		owner.partitions[index] = owner.engines[index].NewRoom(forwarder.RoomConfig{
 			Epoch: testEpoch, Random: c.random,
 			HandleSpeakers: func(speakers protocol.Speakers) { owner.speakers = speakers },
 			SendRelay: func(batch *forwarder.RelayBatch) {

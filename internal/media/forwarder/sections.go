@@ -46,6 +46,8 @@ type otherSection struct {
 	relay.Section
 
 	report relay.Report
+	// reportTime is its arrival, or when the section was added.
+	reportTime eventloop.Time
 	// term is the period in which its reports have arrived, and have all been of one of its own terms.
 	term       beacon.Term
 	provenTime eventloop.Time
@@ -59,7 +61,7 @@ func (r *Room) SetSections(topology relay.Topology) {
 	s.videoSenders = map[protocol.MemberID]beacon.Sender{}
 	for index, section := range topology.Others {
 		// The opening of a section is no failure.
-		others[index] = otherSection{provenTime: loop.Now()}
+		others[index] = otherSection{provenTime: loop.Now(), reportTime: loop.Now()}
 		if previous := s.findSection(section.Index); previous != nil {
 			others[index] = *previous
 		}
@@ -135,6 +137,11 @@ func (s *sectionSet) sendReport(now eventloop.Time) {
 	if s.bridge == nil {
 		return
 	}
+	for index := range s.others {
+		if now.Sub(s.others[index].reportTime) > maxRestorationWait {
+			s.room.engine.Counters.OverdueSectionReports++
+		}
+	}
 	e, report := &s.room.evidence, relay.Report{Dominant: s.room.egress.Dominant}
 	if e.refreshCache(now); e.proof.Ownership != nil {
 		report.Term = e.term
@@ -159,7 +166,7 @@ func (s *sectionSet) handleReport(report *relay.SectionReport) {
 		s.room.partitions.setDominant(report.Dominant)
 	}
 	if section := s.findSection(report.Index); section != nil {
-		section.report = report.Report
+		section.report, section.reportTime = report.Report, s.room.engine.worker.Loop.Now()
 		section.term.Extend(report.Term.End, maxInputGap)
 		section.term.Start = max(section.term.Start, report.Term.Start)
 	}

@@ -385,3 +385,22 @@ func TestPlayoutDelayLeavesRoomForTheRelay(t *testing.T) {
 		t.Errorf("expected playout delays that differ by the relay's %v, actual %d and %d ms", regionDelay, near, far)
 	}
 }
+
+func TestReplacedOwnerIsNotHeardThroughAParentThatStillFollowsIt(t *testing.T) {
+	call := newSectionCall(t, "a", "b", "b")
+	sender := call.addCamera(0)
+	viewer := call.addViewer(2, sender, 180)
+	call.loop.RunFor(4 * time.Second)
+	counters := &call.owners[2].engines[0].Counters
+	if viewer.expectAudio(sender.id); counters.OverdueSectionReports != 0 {
+		t.Errorf("expected no overdue report, actual %d", counters.OverdueSectionReports)
+	}
+	// The new owner reaches no other section, and control tells only section 2 of it.
+	call.owners[0] = call.addNode(call.owners[0].Section, call.loop)
+	call.owners[0].isDown = true
+	call.updateTopology(call.owners[2])
+	call.loop.RunFor(2 * time.Second)
+	if viewer.expectAudio(); counters.OverdueSectionReports == 0 {
+		t.Error("the section that is out of reach is not counted")
+	}
+}

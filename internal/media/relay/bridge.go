@@ -130,7 +130,9 @@ func (b *Bridge) SetTopology(topology Topology) {
 // openPeer returns the peer with endpoint, or nil if a later owner of its section is known.
 func (b *Bridge) openPeer(endpoint Endpoint) *peer {
 	now, previous := b.config.Loop.Now(), b.peers[endpoint.Index]
-	switch {
+	switch o := b.origins[endpoint.Index]; {
+	case o != nil && o.isListed && endpoint.Epoch < o.listedOwner.Epoch:
+		return nil
 	case endpoint.Epoch == 0 || !endpoint.Address.IsValid() || endpoint.Index == b.own.index:
 		return nil
 	case previous == nil:

@@ -124,6 +124,10 @@ func (b *Bridge) publishMessage(m *message) {
 // receiveMessage takes a message of another section from the peer p. It may arrive on two paths, and in any order.
 func (b *Bridge) receiveMessage(o *origin, p *peer, m *message) {
 	now := b.config.Loop.Now()
+	// A parent may not know yet that the owner has been replaced, and may have lost its members.
+	if o.isListed && m.owner.epoch < o.listedOwner.Epoch {
+		return
+	}
 	if m.owner.epoch > o.owner.epoch || m.owner != o.owner && now.Sub(o.messageTime) > ownerTimeout {
 		o.owner, o.serials, o.reportSerial = m.owner, channel.Window{}, 0
 		for _, s := range o.sources {
