@@ -57,6 +57,15 @@ func (n *Node) isRecovering() bool {
 		})
 }
 
+// getAdmissionLoad keeps no capacity for a further failure while a zone is lost, since the reserve is then in use.
+func (n *Node) getAdmissionLoad() wire.Load {
+	load := n.getLoad()
+	if n.cluster.HasLostZone(n.isPeerLost) {
+		load.InheritedCount = 0
+	}
+	return load
+}
+
 func (n *Node) getLoad() wire.Load {
 	load := wire.Load{
 		ParticipantCount: n.participantCount, ReservedCount: n.reservedCount, GrowthCount: n.hintedCount + n.growth.GetCount(n.loop.Now()),

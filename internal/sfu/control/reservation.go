@@ -29,7 +29,7 @@ func (n *Node) admitRoom(sizeHint int) (expectedCount int, refusal *protocol.Err
 	if n.mediaPath.IsOutOfService() {
 		capacity = placement.Capacity{Resource: "faulty media path"}
 	}
-	if refusal = capacity.Admit(n.getLoad(), expectedCount); refusal != nil {
+	if refusal = capacity.Admit(n.getAdmissionLoad(), expectedCount); refusal != nil {
 		n.refusalCount++
 	}
 	return expectedCount, refusal
@@ -84,8 +84,8 @@ func (r *ownedRoom) finishReservationCheck() {
 // admitBesideReservation returns nil if count participants fit beside the node's reservations and the rooms that it is known to inherit.
 func (r *ownedRoom) admitBesideReservation(count int) *protocol.Error {
 	n := r.node
-	load := n.getLoad()
-	load.InheritedCount -= n.estimateUnreplicatedShare(0)
+	load := n.getAdmissionLoad()
+	load.InheritedCount = max(0, load.InheritedCount-n.estimateUnreplicatedShare(0))
 	return n.getResources().GetMemberCapacity().Admit(load, count)
 }
 
@@ -101,8 +101,9 @@ func (r *ownedRoom) admitMember(identity string) *protocol.Error {
 		return nil
 	}
 	// The growth of this room alone does not indicate a surge at the peers.
-	load := n.getLoad()
-	load.InheritedCount -= n.estimateUnreplicatedShare(0) - n.estimateUnreplicatedShare(r.reservedCount-r.replicatedCount)
+	load := n.getAdmissionLoad()
+	ownShare := n.estimateUnreplicatedShare(0) - n.estimateUnreplicatedShare(r.reservedCount-r.replicatedCount)
+	load.InheritedCount = max(0, load.InheritedCount-ownShare)
 	refusal := resources.GetMemberCapacity().Admit(load, 1)
 	if refusal != nil {
 		n.refusalCount++

@@ -154,3 +154,17 @@ func (c *Cluster) ReachesMajority(isReached func(*liveness.Peer) bool) bool {
 	maps.DeleteFunc(isZoneReached, func(_ string, isReached bool) bool { return !isReached })
 	return 2*len(isZoneReached) > zoneCount
 }
+
+// HasLostZone reports whether isLost holds for every peer of some other zone, and that zone has several.
+func (c *Cluster) HasLostZone(isLost func(*liveness.Peer) bool) bool {
+	peers := c.Monitor.ListPeers()
+	return slices.ContainsFunc(peers, func(lost *liveness.Peer) bool {
+		if !isLost(lost) || c.getZone(lost.Address) == c.Zone {
+			return false
+		}
+		zonePeers := slices.DeleteFunc(slices.Clone(peers), func(peer *liveness.Peer) bool {
+			return c.getZone(peer.Address) != c.getZone(lost.Address)
+		})
+		return len(zonePeers) > 1 && !slices.ContainsFunc(zonePeers, func(peer *liveness.Peer) bool { return !isLost(peer) })
+	})
+}
