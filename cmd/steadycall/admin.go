@@ -50,17 +50,19 @@ func newAdminCommand() *cobra.Command {
 }
 
 func newRetireCommand() *cobra.Command {
-	command := newOperationCommand("retire [NODE]", "Assert that a lost node, or each lost node of a zone, has ended permanently", admin.WriteRetiredNodes)
+	command := newOperationCommand("retire [NODE]", "Assert that a lost node, or each lost node of a zone or region, has ended permanently", admin.WriteRetiredNodes)
 	zone := command.Flags().String("zone", "", "Retire the nodes of this zone that do not answer, instead of NODE.")
+	region := command.Flags().String("region", "", "Retire the nodes of this region that do not answer, instead of NODE.")
 	command.Args = func(_ *cobra.Command, arguments []string) error {
-		if len(arguments) > 1 || (len(arguments) == 1) == (*zone != "") {
-			return fmt.Errorf("the arguments are %q and --zone is %q, expected either one NODE or --zone", arguments, *zone)
+		if len(arguments)+min(len(*zone), 1)+min(len(*region), 1) != 1 {
+			return fmt.Errorf("the arguments are %q, --zone is %q and --region is %q, expected either one NODE or --zone or --region",
+				arguments, *zone, *region)
 		}
 		return nil
 	}
 	callOperation := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return callOperation(command, []string{strings.Join(arguments, ""), *zone})
+		return callOperation(command, []string{strings.Join(arguments, ""), *zone, *region})
 	}
 	return command
 }

@@ -13,8 +13,10 @@ import (
 	"strings"
 	"syscall"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/curvato/steadycall/internal/devcluster"
 	"github.com/curvato/steadycall/internal/ops/config"
@@ -22,6 +24,9 @@ import (
 
 // maxDevWorkers keeps the SFUs of a development cluster from each starting a thread for every core.
 const maxDevWorkers = 2
+
+// maxDevRoundTrip is the longest round trip between servers that the timeouts allow for.
+const maxDevRoundTrip = 250 * time.Millisecond
 
 func newDevCommand() *cobra.Command {
 	options := devcluster.Options{WorkerCount: min(runtime.GOMAXPROCS(0), maxDevWorkers)}
@@ -39,9 +44,14 @@ func newDevCommand() *cobra.Command {
 	flags.StringSliceVar(&options.MediaAdvertise, "media-advertise", nil, "Advertised ip:port of each forwarding node, if a forwarder is in front of it.")
 	flags.StringToStringVar(&options.Settings, "set", nil, "Configuration for every process, such as log.level=debug.")
 	flags.StringVar(&options.LogDirectory, "log-directory", "", "Directory in which to keep each process's log.")
+	regions := flags.StringSlice("regions", nil, "Regions, such as us,eu,in. Each gets two forwarding nodes and a gateway, and five store members span them.")
+	roundTrip := flags.Duration("region-rtt", 0, "Round trip that is added between the servers of different regions.")
 	isVerbose := flags.BoolP("verbose", "v", false, "Copy every process's log to standard error.")
 	isJSON := flags.Bool("json", false, "Describe the cluster as one line of JSON.")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := applyRegions(command.Flags(), &options, *regions, *roundTrip); err != nil {
+			return err
+		}
 		if min(options.StoreCount, options.GatewayCount, options.SFUCount) < 1 {
 			return fmt.Errorf("--stores %d, --gateways %d and --sfus %d must each be at least 1", options.StoreCount, options.GatewayCount, options.SFUCount)
 		}
@@ -80,6 +90,35 @@ func newDevCommand() *cobra.Command {
 	return command
 }
 
+// applyRegions spreads the processes over regions. The counts that no flag has set follow from their number.
+func applyRegions(flags *pflag.FlagSet, options *devcluster.Options, regions []string, roundTrip time.Duration) (err error) {
+	if roundTrip < 0 || roundTrip > maxDevRoundTrip || roundTrip > 0 && len(regions) == 0 {
+		return fmt.Errorf("--region-rtt is %s, expected 0 to %s, together with --regions", roundTrip, maxDevRoundTrip)
+	}
+	if len(regions) == 0 {
+		return nil
+	}
+	if options.Locate, err = devcluster.NewRegionLocator(regions); err != nil {
+		return fmt.Errorf("--regions: %w", err)
+	}
+	setDefault := func(flag string, count *int, value int) {
+		if !flags.Changed(flag) {
+			*count = value
+		}
+	}
+	setDefault("stores", &options.StoreCount, 5)
+	setDefault("gateways", &options.GatewayCount, max(2, len(regions)))
+	setDefault("sfus", &options.SFUCount, 2*len(regions))
+	options.IsPartitionable = roundTrip > 0
+	options.GetPath = func(a, b *devcluster.Process) devcluster.Path {
+		if a.Region == b.Region {
+			return devcluster.Path{}
+		}
+		return devcluster.Path{RoundTrip: roundTrip}
+	}
+	return nil
+}
+
 type clusterDescription struct {
 	JoinURL      string               `json:"joinUrl"`
 	GatewayURLs  []string             `json:"gatewayUrls"`
@@ -93,6 +132,7 @@ type processDescription struct {
 	Name         string         `json:"name"`
 	Role         config.Role    `json:"role"`
 	Zone         string         `json:"zone"`
+	Region       string         `json:"region,omitempty"`
 	PID          int            `json:"pid"`
 	Address      string         `json:"address"`
 	StatusURL    string         `json:"statusUrl"`
@@ -115,6 +155,7 @@ func describeCluster(cluster *devcluster.Cluster) (*clusterDescription, error) {
 			Name:         process.Name,
 			Role:         process.Role,
 			Zone:         process.Zone,
+			Region:       process.Region,
 			PID:          process.GetPID(),
 			Address:      process.Address,
 			StatusURL:    process.MonitoringURL + "/status",
@@ -132,7 +173,11 @@ func (d *clusterDescription) writeText(output io.Writer) error {
 	fmt.Fprint(table, "Firefox sends no media over loopback: for it, pass --media-ip with this machine's network address.\n\n")
 	for _, process := range d.Processes {
 		// A node's cluster address is the one by which 'admin rooms' names an owner.
-		fmt.Fprintf(table, "%s\tpid %d\t%s\t%s\n", process.Name, process.PID, cmp.Or(process.URL, process.Address), process.LogFile)
+		name := process.Name
+		if process.Region != "" {
+			name += "\t" + process.Region
+		}
+		fmt.Fprintf(table, "%s\tpid %d\t%s\t%s\n", name, process.PID, cmp.Or(process.URL, process.Address), process.LogFile)
 	}
 	fmt.Fprintf(table, "\nStatus page: %sadmin\n\nFor the token and admin commands:\n  export STEADYCALL_URL=%s STEADYCALL_SECRETS_TOKEN_KEY_FILES='%s'\n",
 		d.JoinURL, d.GatewayURLs[0], strings.ReplaceAll(d.TokenKeyFile, "'", `'\''`))

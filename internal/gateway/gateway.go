@@ -184,6 +184,8 @@ type Status struct {
 	ConnectionCount int
 	// GenerationWait is empty unless joins wait after a loss of the store.
 	GenerationWait string `json:",omitempty"`
+	// RegionProblem describes the region settings that contradict each other, or is empty.
+	RegionProblem string `json:",omitempty"`
 	// LostNodes are those that do not answer and are not retired.
 	LostNodes []NodeIdentity
 	// ErrorCounts counts the errors that the gateway itself has sent to clients, and the owners' refusals for capacity.
@@ -193,7 +195,7 @@ type Status struct {
 // GetStatus returns a snapshot.
 func (g *Gateway) GetStatus() Status {
 	status := Status{ConnectionCount: g.connectionCount, ErrorCounts: maps.Clone(g.errorCounts), LostNodes: g.listUnretiredLostNodes()}
-	status.GenerationWait = g.store.DescribeWait()
+	status.GenerationWait, status.RegionProblem = g.store.DescribeWait(), g.regions.problem
 	for _, link := range g.linkList {
 		if link.acceptsRooms() {
 			status.NodeCount++

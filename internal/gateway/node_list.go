@@ -28,6 +28,7 @@ type NodeSummary struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
 	Zone    string `json:"zone"`
+	Region  string `json:"region,omitempty"`
 	// IsUp means that the node answers this gateway. Load is from its latest answer.
 	IsUp bool      `json:"up"`
 	Load wire.Load `json:"load"`
@@ -81,7 +82,10 @@ func (g *Gateway) ListNodes() []NodeSummary {
 	summaries := []NodeSummary{}
 	for _, node := range g.registry.ListNodes() {
 		peer := g.openLink(node.Address).peer
-		summaries = append(summaries, NodeSummary{Name: node.Name, Address: node.Address, Zone: node.Zone, IsUp: peer.IsUp(nodeTimeout), Load: peer.Load, IsRegistered: true})
+		summaries = append(summaries, NodeSummary{
+			Name: node.Name, Address: node.Address, Zone: node.Zone, Region: node.Region,
+			IsUp: peer.IsUp(nodeTimeout), Load: peer.Load, IsRegistered: true,
+		})
 	}
 	return summaries
 }
@@ -96,7 +100,9 @@ func (g *Gateway) ListAllNodes() []NodeSummary {
 	}
 	for _, known := range knownNodes {
 		node, answeredTime := known.record, known.answeredTime
-		summary := NodeSummary{Name: node.Name, Address: node.Address, Zone: node.Zone, Load: wire.Load{IsDraining: known.wasDraining}}
+		summary := NodeSummary{
+			Name: node.Name, Address: node.Address, Zone: node.Zone, Region: node.Region, Load: wire.Load{IsDraining: known.wasDraining},
+		}
 		if link := g.links.Get(node.Address); link != nil && known.closeTime == 0 {
 			summary.IsUp, summary.Load, answeredTime = link.peer.IsUp(nodeTimeout), link.peer.Load, link.peer.AnsweredTime
 		}

@@ -21,21 +21,23 @@ type NodeIdentity struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
 	Zone    string `json:"zone"`
+	Region  string `json:"region,omitempty"`
 }
 
 func newNodeIdentity(node *registry.Node) NodeIdentity {
-	return NodeIdentity{node.Name, node.Address, node.Zone}
+	return NodeIdentity{node.Name, node.Address, node.Zone, node.Region}
 }
 
 // NodeSelector selects the nodes that match each of its non-empty fields.
 type NodeSelector struct {
 	// Node is a name or a cluster address.
-	Node string
-	Zone string
+	Node         string
+	Zone, Region string
 }
 
 func (s NodeSelector) isMatch(node *registry.Node) bool {
-	return (s.Node == "" || s.Node == node.Name || s.Node == node.Address) && (s.Zone == "" || s.Zone == node.Zone)
+	return (s.Node == "" || s.Node == node.Name || s.Node == node.Address) && (s.Zone == "" || s.Zone == node.Zone) &&
+		(s.Region == "" || s.Region == node.Region)
 }
 
 func (s NodeSelector) String() string {
@@ -45,6 +47,9 @@ func (s NodeSelector) String() string {
 	}
 	if s.Zone != "" {
 		parts = append(parts, fmt.Sprintf("the zone %q", s.Zone))
+	}
+	if s.Region != "" {
+		parts = append(parts, fmt.Sprintf("the region %q", s.Region))
 	}
 	return strings.Join(parts, " and ")
 }
@@ -58,7 +63,7 @@ func (g *Gateway) RetireNodes(selector NodeSelector, done func([]NodeIdentity, *
 	})
 	switch {
 	case selector == NodeSelector{}:
-		done(nil, newBadRequest("expected a node or a zone"))
+		done(nil, newBadRequest("expected a node, a zone or a region"))
 	case len(selected) == 0:
 		done(nil, cmp.Or(g.CheckNodeList(), newNotFound("no node has %s", selector)))
 	case len(ended) == 0:

@@ -118,6 +118,7 @@ func (p *Process) ServeMonitoring(address string, source monitoring.Source) (*ht
 	return p.ServeHTTP(string(p.Role)+".monitoring_listen", address, nil, monitoring.NewHandler(p.Role, func(ctx context.Context) (monitoring.Status, error) {
 		status, err := source(ctx)
 		status.Name, status.Role, status.Zone, status.CPUTime = p.Config.Node.Name, p.Role, p.Config.Node.Zone, readCPUTime()
+		status.Region = p.Config.Node.Region
 		status.ResidentBytes, status.CertificateExpiry = readResidentBytes(), p.Identity.GetExpiry()
 		if p.PublicTLS != nil {
 			status.PublicCertificateExpiry = p.PublicTLS.Certificates[0].Leaf.NotAfter

@@ -4,6 +4,7 @@ package placement
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -87,23 +88,30 @@ func scoreOwner(candidate Candidate) float64 {
 	return score
 }
 
-// OrderPeers returns the other nodes in the order in which self prefers them as standbys: other
-// zones first, and then its neighbors on a hash ring, from both sides in turn. So two nodes mostly
-// choose each other, and the traffic of both directions shares one connection's packets.
+// OrderPeers returns the other nodes in the order in which self prefers them as standbys: the other zones of its
+// region, its own zone, and each other region. Within those come its neighbors on a hash ring, from both sides in turn.
+// So two nodes mostly choose each other, and the traffic of both directions shares one connection's packets.
 func OrderPeers(self registry.Node, nodes []*registry.Node) (peers []*registry.Node) {
 	origin, distances := schema.HashAddress(self.Address), map[*registry.Node]uint64{}
 	var otherZones, sameZone []*registry.Node
+	otherRegions := map[string][]*registry.Node{}
 	for _, node := range nodes {
 		distances[node] = schema.HashAddress(node.Address) - origin
 		switch {
 		case node.Address == self.Address:
+		case node.Region != self.Region:
+			otherRegions[node.Region] = append(otherRegions[node.Region], node)
 		case node.Zone == self.Zone:
 			sameZone = append(sameZone, node)
 		default:
 			otherZones = append(otherZones, node)
 		}
 	}
-	for _, ring := range [][]*registry.Node{otherZones, sameZone} {
+	rings := [][]*registry.Node{otherZones, sameZone}
+	for _, region := range slices.Sorted(maps.Keys(otherRegions)) {
+		rings = append(rings, otherRegions[region])
+	}
+	for _, ring := range rings {
 		slices.SortStableFunc(ring, func(a, b *registry.Node) int { return cmp.Compare(distances[a], distances[b]) })
 		for index := range ring {
 			if index%2 == 0 {
@@ -131,7 +139,7 @@ func ScoreStandby(load wire.Load, assignedCount int, isSameZone bool) float64 {
 		score += 4 * penalty
 	}
 	if load.HasMediaFault {
-		score += 8 * penalty
+		score += 16 * penalty
 	}
 	return score
 }

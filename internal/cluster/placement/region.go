@@ -2,6 +2,7 @@ package placement
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -39,4 +40,27 @@ func (d *Distances) ChooseRegion(members MemberRegions, current string, availabl
 		}
 	}
 	return best
+}
+
+// StandbyRegions ranks regions for a room's next standby. A room needs one near standby, so that a crash
+// moves no call overseas, and one far standby, so that the loss of its region needs no new handshake.
+type StandbyRegions struct {
+	// Own is the owner's region, and Others are the rest, nearest first.
+	Own    string
+	Others []string
+}
+
+// ScoreRegion returns what a peer in region adds to ScoreStandby. hasNear means that the room has a standby in s.Own.
+// Being near or far as needed outweighs everything but a media fault, and the order of s.Others only the load.
+func (s StandbyRegions) ScoreRegion(region string, hasNear bool) (score float64) {
+	if len(s.Others) == 0 {
+		return 0
+	}
+	if (region == s.Own) == hasNear {
+		score += 8 * penalty
+	}
+	if index := slices.Index(s.Others, region); index > 0 {
+		score += penalty / 4 * float64(index) / float64(len(s.Others))
+	}
+	return score
 }

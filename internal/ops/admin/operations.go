@@ -87,8 +87,8 @@ var operations = map[string]operation{
 	"drain": {http.MethodPost, []string{"node"}, func(core *gateway.Gateway, values []string, _ gateway.Precondition, done reply) {
 		core.DrainNode(values[0], done.sendConfirmation)
 	}},
-	"retire": {http.MethodPost, []string{"node|zone"}, func(core *gateway.Gateway, values []string, _ gateway.Precondition, done reply) {
-		core.RetireNodes(gateway.NodeSelector{Node: values[0], Zone: values[1]}, forwardTo[[]gateway.NodeIdentity](done))
+	"retire": {http.MethodPost, []string{"node|zone|region"}, func(core *gateway.Gateway, values []string, _ gateway.Precondition, done reply) {
+		core.RetireNodes(gateway.NodeSelector{Node: values[0], Zone: values[1], Region: values[2]}, forwardTo[[]gateway.NodeIdentity](done))
 	}},
 	"generation": newReadOperation(nil, func(core *gateway.Gateway, _ []string, done reply) {
 		core.GetGeneration(forwardTo[gateway.GenerationStatus](done))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -31,11 +32,22 @@ func writeTable[Item any](output io.Writer, headings string, items []Item, listC
 
 // WriteNodes writes the reply to GET nodes as text.
 func WriteNodes(output io.Writer, nodes []gateway.NodeSummary) error {
-	return writeTable(output, "NODE ADDRESS ZONE UP DRAINING MEMBERS STANDBY_RESERVE CAPACITY", nodes, func(node gateway.NodeSummary) []any {
-		if !node.IsUp {
-			return []any{node.Name, node.Address, node.Zone, false, node.Load.IsDraining, "", "", ""}
+	header := "NODE ADDRESS ZONE UP DRAINING MEMBERS STANDBY_RESERVE CAPACITY"
+	hasRegions := slices.ContainsFunc(nodes, func(node gateway.NodeSummary) bool { return node.Region != "" })
+	if hasRegions {
+		header += " REGION"
+	}
+	return writeTable(output, header, nodes, func(node gateway.NodeSummary) []any {
+		cells := []any{node.Name, node.Address, node.Zone, node.IsUp, node.Load.IsDraining}
+		if node.IsUp {
+			cells = append(cells, node.Load.ParticipantCount, node.Load.InheritedCount, node.Load.Capacity)
+		} else {
+			cells = append(cells, "", "", "")
 		}
-		return []any{node.Name, node.Address, node.Zone, node.IsUp, node.Load.IsDraining, node.Load.ParticipantCount, node.Load.InheritedCount, node.Load.Capacity}
+		if hasRegions {
+			cells = append(cells, node.Region)
+		}
+		return cells
 	})
 }
 

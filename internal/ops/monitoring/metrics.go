@@ -129,8 +129,12 @@ func (w metricWriter) writeStore(status *member.Status) {
 func (w metricWriter) writeGateway(status *gateway.Status) {
 	w.writeMetric("gateway_connections", "Open signalling connections.", float64(status.ConnectionCount))
 	w.writeMetric("gateway_nodes", "Forwarding nodes that answer.", float64(status.NodeCount))
+	w.writeFlag("gateway_region_conflict", "Whether the settings node.region and node.zone contradict each other.", status.RegionProblem != "")
 	for _, node := range status.LostNodes {
 		labelled := w.cloneWithLabel("node", node.Name).cloneWithLabel("address", node.Address).cloneWithLabel("node_zone", node.Zone)
+		if node.Region != "" {
+			labelled = labelled.cloneWithLabel("node_region", node.Region)
+		}
 		labelled.writeFlag("gateway_lost_node", "A forwarding node that does not answer and is not retired.", true)
 	}
 	// An alert sees no increase in a series that starts with the first refusal.

@@ -17,6 +17,7 @@ type Status struct {
 	Name    string
 	Role    config.Role
 	Zone    string
+	Region  string `json:",omitempty"`
 	Address string
 	IsReady bool
 	// IsStoreReachable means that a gateway or forwarding node has a store member with a quorum.

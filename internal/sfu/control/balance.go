@@ -14,7 +14,8 @@ import (
 func (n *Node) moveExcessRoom() {
 	var peerLoads []wire.Load
 	for _, candidate := range n.peers.ListCandidates() {
-		if peer := n.monitor.GetPeer(candidate.Address); peer.IsUp(detector.StandbyTimeout) && !peer.Load.IsDraining && !peer.Load.IsDegraded() {
+		if peer := n.monitor.GetPeer(candidate.Address); peer.IsUp(detector.StandbyTimeout) && !peer.Load.IsDraining && !peer.Load.IsDegraded() &&
+			candidate.Region == n.self.Region {
 			peerLoads = append(peerLoads, peer.Load)
 		}
 	}
@@ -28,7 +29,8 @@ func (n *Node) moveExcessRoom() {
 	var largest *ownedRoom
 	for _, r := range rooms {
 		target := r.standbys.GetMoveTarget()
-		if r.isHinted || r.takeover.Time != 0 || target == nil || !placement.IsWorthMoving(load, target.Peer.Load, r.participantCount) {
+		if r.isHinted || r.takeover.Time != 0 || target == nil || n.peers.GetRegion(target.Address) != n.self.Region ||
+			!placement.IsWorthMoving(load, target.Peer.Load, r.participantCount) {
 			continue
 		}
 		if largest == nil || r.participantCount > largest.participantCount {

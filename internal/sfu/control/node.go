@@ -199,6 +199,7 @@ func (n *Node) runMaintenance() {
 		n.shedRoom()
 	default:
 		n.relocateRooms()
+		n.moveRoomToMembers()
 		n.moveExcessRoom()
 		if n.restarts.GetCount() == 0 && !n.hasRecentTakeover() {
 			n.peers.Rebalance(n.reservedCount)

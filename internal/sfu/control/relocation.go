@@ -24,6 +24,8 @@ type relocation struct {
 	endTime eventloop.Time
 	// canReceive reports whether a node with load has that capacity.
 	canReceive func(load wire.Load) bool
+	// region is empty unless the room moves to be nearer to its members.
+	region string
 }
 
 // isMuchEmptier reports whether a node with load and this room would have replication.MinFreeShare fewer participants than the owner has.
@@ -63,22 +65,31 @@ func (r *ownedRoom) startRelocation(canReceive func(wire.Load) bool) {
 }
 
 func (r *ownedRoom) advanceRelocation() {
-	n, link, canReceive := r.node, r.standbys.GetMoveTarget(), r.relocation.canReceive
+	n, link, canReceive, region := r.node, r.standbys.GetMoveTarget(), r.relocation.canReceive, r.relocation.region
+	isInRegion := func(address string) bool { return region == "" || n.peers.GetRegion(address) == region }
+	r.standbys.IsRelocating = len(n.peers.ListRegions()) > 1
 	switch {
 	case r.move != nil || link == nil || n.loop.Now() > r.relocation.endTime:
-	case !link.Peer.Load.IsDegraded() && canReceive(link.Peer.Load):
+	case !link.Peer.Load.IsDegraded() && canReceive(link.Peer.Load) && isInRegion(link.Address):
 		// The relocation waits, since a move would defer the room's joins.
-		if r.isOptionalMovePostponed(link) {
+		if r.isOptionalMovePostponed(link) || region != "" && !r.canMoveWithoutRejoin(link) {
 			return
 		}
 		r.move = &move{startTime: n.loop.Now(), isOptional: true}
+		if region != "" {
+			r.advanceMove()
+		}
 	case link.IsRetiring() || r.standbys.IsAppointing():
 		return
 	case r.standbys.GetReplaceableLink() == link && !n.store.HasRecentlyFailed() && !n.isRecovering():
 		destination, _ := n.peers.ChooseDestination(func(peer *liveness.Peer) float64 {
 			load := peer.Load
-			if load.InheritedCount += r.reservedCount; !canReceive(load) {
+			if load.InheritedCount += r.reservedCount; !canReceive(load) || !isInRegion(peer.Address) {
 				return math.Inf(1)
+			}
+			if region != "" && r.isStandby(peer.Address) {
+				// The clients have checked their paths to it.
+				return 0
 			}
 			return load.GetUsedShare(r.reservedCount)
 		})
@@ -86,7 +97,7 @@ func (r *ownedRoom) advanceRelocation() {
 			return
 		}
 	}
-	r.relocation = nil
+	r.relocation, r.standbys.IsRelocating = nil, false
 }
 
 // relocateRooms advances the relocations, and starts one more if takeovers, recoveries or drains have left the node over its capacity.

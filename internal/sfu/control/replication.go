@@ -16,7 +16,7 @@ import (
 
 func (n *Node) startReplication() {
 	n.peers = replication.NewPeers(replication.Config{
-		Loop: n.loop, Monitor: n.monitor, Network: n.config.Network, Self: &n.self,
+		Loop: n.loop, Monitor: n.monitor, Network: n.config.Network, Self: &n.self, Distances: n.distances,
 		ListNodes:       func() []*registry.Node { return n.registry.ListNodes() },
 		GetArchivedCopy: n.archive.GetCopy, HasStoreFailed: n.store.HasRecentlyFailed, IsUnserved: n.isUnserved,
 		WasStoreLate: n.store.WasRecentlyLate, ProbeStore: n.store.ReadProbeKey,

@@ -37,8 +37,9 @@ type ownedRoom struct {
 	media    *section.Section
 	standbys *replication.Group
 	move     *move
-	// relocation is nil unless this node lacks the capacity for the room.
-	relocation *relocation
+	// relocation is nil unless this node lacks the capacity for the room, or another region is nearer to its members.
+	relocation   *relocation
+	regionChoice regionChoice
 	// takeover is zero unless the room has come from a replica.
 	takeover section.Takeover
 	// isRecovered means that it was claimed with members and without one.

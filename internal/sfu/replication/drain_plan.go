@@ -120,13 +120,21 @@ func (p *DrainPlan) replaceStandbys(peers *Peers, links []*Link, state DrainStat
 func (l *Link) findBetterDestination() *registry.Node {
 	peers, reservedCount := l.group.peers, l.group.source.GetReservedCount()
 	share := peers.getShareAfterDrain(l.Peer, 0)
-	if share <= 1-MinFreeShare || reservedCount == 0 {
+	isNear := peers.isNear(l.Address)
+	if share <= 1-MinFreeShare && isNear || reservedCount == 0 {
 		return nil
 	}
 	best, bestShare := peers.ChooseDestination(func(peer *liveness.Peer) float64 {
 		return peers.getShareAfterDrain(peer, reservedCount)
 	})
-	if share-bestShare > minShareGain || share > 1 && bestShare <= 1 {
+	if best != nil && peers.isNear(best.Address) != isNear {
+		// A room leaves its region only for capacity.
+		if bestShare <= 1 && (!isNear || share > 1) {
+			return best
+		}
+		return nil
+	}
+	if share > 1-MinFreeShare && (share-bestShare > minShareGain || share > 1 && bestShare <= 1) {
 		return best
 	}
 	return nil

@@ -69,6 +69,9 @@ type Observer interface {
 
 // Group is the owner's set of standbys for one Source.
 type Group struct {
+	// IsRelocating means that the caller is choosing the first standby for a move, so that Rebalance must not.
+	IsRelocating bool
+
 	peers    *Peers
 	payloads *Payloads
 	loop     *eventloop.Loop

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/liveness"
+	"github.com/curvato/steadycall/internal/cluster/placement"
 	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
@@ -72,6 +73,7 @@ func newOwner(t *testing.T, zones ...string) *testOwner {
 	isFalse := func() bool { return false }
 	peers := replication.NewPeers(replication.Config{
 		Loop: loop, Monitor: o.monitor, Network: o, Self: self, ListNodes: func() []*registry.Node { return nodes },
+		Distances:      placement.NewDistances(""),
 		HasStoreFailed: isFalse, HasNoInput: isFalse, IsUnserved: isFalse, IsDraining: isFalse,
 		WasStoreLate: isFalse, ProbeStore: func(done func(error)) { done(nil) },
 	})

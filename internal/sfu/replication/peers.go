@@ -36,6 +36,7 @@ type Config struct {
 	Self *registry.Node
 	// ListNodes returns the nodes of the cell.
 	ListNodes func() []*registry.Node
+	Distances *placement.Distances
 	// GetArchivedCopy returns the roster that an earlier owner has sent, or nil.
 	GetArchivedCopy func(room string) *roster.Copy
 	// HasStoreFailed and WasStoreLate report a recent failure of the store, and a recent late reply.
@@ -52,9 +53,12 @@ type Config struct {
 type Peers struct {
 	config Config
 	groups sorted.Map[string, *Group]
-	// ordered is every other node of the cell, most preferred first, and candidates the prefix of it that is watched.
+	// ordered is every other node of the cell, most preferred first, and candidates those that are watched.
 	ordered, candidates []*registry.Node
 	isOrderStale        bool
+	regions             placement.StandbyRegions
+	// remoteRegions holds, by address, the region of each node of the cell that is not in this node's.
+	remoteRegions map[string]string
 	// assignedCounts holds, by rank and address, the participants that each standby covers.
 	assignedCounts [wire.MaxStandbys]map[string]int
 	// cutOffExpiryTimes holds, by address, the peers that reach no client of this node.
@@ -65,7 +69,7 @@ type Peers struct {
 func NewPeers(config Config) *Peers {
 	return &Peers{
 		config: config, assignedCounts: [wire.MaxStandbys]map[string]int{{}, {}},
-		cutOffExpiryTimes: map[string]eventloop.Time{},
+		cutOffExpiryTimes: map[string]eventloop.Time{}, remoteRegions: map[string]string{},
 	}
 }
 
@@ -86,23 +90,29 @@ type Duties struct {
 // UpdateWatches extends the candidates past unusable nodes, and sets every heartbeat interval.
 func (s *Peers) UpdateWatches(duties Duties) {
 	if s.isOrderStale {
-		s.ordered, s.isOrderStale = placement.OrderPeers(*s.config.Self, s.config.ListNodes()), false
+		s.orderNodes()
+		s.isOrderStale = false
 	}
+	s.regions.Others = s.config.Distances.SortByDistance(s.regions.Own, s.regions.Others)
 	intervals := map[string]time.Duration{}
-	usableCount := 0
+	usableCounts := map[string]int{}
 	s.candidates = nil
-	for index, candidate := range s.ordered {
-		if usableCount == min(max(duties.ReservedCount/participantsPerPeer, MinPeerCount), maxPeerCount) {
-			break
+	for _, candidate := range s.ordered {
+		limit := remotePeerCount
+		if candidate.Region == s.regions.Own {
+			limit = min(max(duties.ReservedCount/participantsPerPeer, MinPeerCount), maxPeerCount)
 		}
-		s.candidates = s.ordered[:index+1]
+		if usableCounts[candidate.Region] == limit {
+			continue
+		}
+		s.candidates = append(s.candidates, candidate)
 		intervals[candidate.Address] = idleHeartbeatInterval
 		peer := s.config.Monitor.GetPeer(candidate.Address)
 		if peer == nil {
 			peer = s.config.Monitor.Watch(candidate.Address, idleHeartbeatInterval, 0)
 		}
 		if !peer.IsDown(detector.StandbyTimeout) && !peer.Load.IsDraining {
-			usableCount++
+			usableCounts[candidate.Region]++
 		}
 	}
 	// A takeover must not wait for a connection to the next standby.
@@ -130,6 +140,7 @@ func (s *Peers) UpdateWatches(duties Duties) {
 func (s *Peers) chooseStandby(candidates []*registry.Node, earlier []wire.Standby) *registry.Node {
 	var best *registry.Node
 	var bestScore float64
+	hasNear := s.hasNearStandby(earlier)
 	for _, candidate := range candidates {
 		peer := s.config.Monitor.GetPeer(candidate.Address)
 		isTaken, isSameZone := false, candidate.Zone == s.config.Self.Zone
@@ -143,6 +154,7 @@ func (s *Peers) chooseStandby(candidates []*registry.Node, earlier []wire.Standb
 		}
 		score := placement.ScoreStandby(peer.Load,
 			s.assignedCounts[min(len(earlier), wire.MaxStandbys-1)][candidate.Address], isSameZone)
+		score += s.regions.ScoreRegion(candidate.Region, hasNear)
 		if best == nil || score < bestScore {
 			best, bestScore = candidate, score
 		}
@@ -156,13 +168,23 @@ func (s *Peers) canStandBy(candidate *registry.Node) bool {
 }
 
 // ChooseDestination returns the healthy candidate, of any zone, with the lowest finite getScore, or nil.
+// It is in the nearest region that has one.
 func (s *Peers) ChooseDestination(getScore func(*liveness.Peer) float64) (best *registry.Node, bestScore float64) {
 	bestScore = math.Inf(1)
-	for _, candidate := range s.listSuccessors() {
-		peer := s.config.Monitor.GetPeer(candidate.Address)
-		if score := getScore(peer); score < bestScore && s.canStandBy(candidate) && !peer.Load.IsDegraded() &&
-			!peer.Load.IsStoreUnreachable {
-			best, bestScore = candidate, score
+	successors := s.listSuccessors()
+	for _, region := range s.ListRegions() {
+		for _, candidate := range successors {
+			peer := s.config.Monitor.GetPeer(candidate.Address)
+			if candidate.Region != region || !s.canStandBy(candidate) || peer.Load.IsDegraded() ||
+				peer.Load.IsStoreUnreachable {
+				continue
+			}
+			if score := getScore(peer); score < bestScore {
+				best, bestScore = candidate, score
+			}
+		}
+		if best != nil {
+			break
 		}
 	}
 	return best, bestScore
@@ -174,19 +196,23 @@ func (s *Peers) ChooseDestination(getScore func(*liveness.Peer) float64) (best *
 // stay, because moving one costs its clients as much as a failure does.
 // reservedCount is the sum over the node's rooms.
 func (s *Peers) Rebalance(reservedCount int) {
+	if s.config.Monitor.IsStalling() || s.restoreRegions() {
+		return
+	}
 	best := s.chooseStandby(s.listSuccessors(), nil)
-	if best == nil || s.config.Monitor.IsStalling() || s.config.Monitor.GetPeer(best.Address).Load.IsDegraded() {
+	if best == nil || s.config.Monitor.GetPeer(best.Address).Load.IsDegraded() {
 		return
 	}
 	getScore := func(address, zone string, addedCount int) float64 {
 		load := s.config.Monitor.GetPeer(address).Load
 		// A stall or a silence usually passes, and a replacement would add to the overload behind it.
 		load.IsStalling, load.IsMediaSilent = false, false
-		return placement.ScoreStandby(load, s.assignedCounts[0][address]+addedCount, zone == s.config.Self.Zone)
+		return placement.ScoreStandby(load, s.assignedCounts[0][address]+addedCount, zone == s.config.Self.Zone) +
+			s.regions.ScoreRegion(s.GetRegion(address), false)
 	}
 	for g := range s.groups.IterateValues() {
 		first := g.GetReplaceableLink()
-		if first == nil || first.isNeededInsteadOf(best) {
+		if first == nil || g.IsRelocating || first.isNeededInsteadOf(best) {
 			continue
 		}
 		successor := first.findUnreliableSuccessor()
@@ -208,11 +234,14 @@ func (s *Peers) EstimateUnreplicatedShare(unreplicatedCount int) int {
 	if unreplicatedCount == 0 {
 		return 0
 	}
-	peerCount, otherZoneCount := 0, 0
+	peerCount, nearCount, otherZoneCount := 0, 0, 0
 	for _, candidate := range s.candidates {
 		if peer := s.config.Monitor.GetPeer(candidate.Address); peer.IsUp(detector.StandbyTimeout) && !peer.Load.IsDraining {
 			peerCount++
-			if candidate.Zone != s.config.Self.Zone {
+			if candidate.Region == s.regions.Own {
+				nearCount++
+			}
+			if candidate.Region == s.regions.Own && candidate.Zone != s.config.Self.Zone {
 				otherZoneCount++
 			}
 		}
@@ -220,7 +249,7 @@ func (s *Peers) EstimateUnreplicatedShare(unreplicatedCount int) int {
 	if peerCount == 0 {
 		return 0
 	}
-	return unreplicatedCount / cmp.Or(otherZoneCount, peerCount)
+	return unreplicatedCount / cmp.Or(otherZoneCount, nearCount, peerCount)
 }
 
 // HasPossibleTarget reports whether some peer could take a room, now or after a silence.

@@ -26,7 +26,8 @@ func (l *Link) findUnreliableSuccessor() *registry.Node {
 	first := peers.describePeer(l.Peer, l.Zone, 0)
 	return detector.FindUnreliableSuccessor(first, func(yield func(*registry.Node, detector.StandbyPeer) bool) {
 		for _, candidate := range peers.listSuccessors() {
-			if peers.canStandBy(candidate) && !yield(candidate, l.group.describeSuccessor(candidate)) {
+			if peers.canStandBy(candidate) && peers.isNear(candidate.Address) &&
+				!yield(candidate, l.group.describeSuccessor(candidate)) {
 				return
 			}
 		}

@@ -14,7 +14,7 @@ const INVALID_TOKEN_MESSAGE = 'This is not a valid admin token for this cluster.
  * @typedef {string | number | Node} Content
  * @typedef {{participantCount: number, inheritedCount: number, capacity: number, draining: boolean, stalling: boolean, mediaSilent: boolean, mediaFault: boolean, storeUnreachable: boolean}} Load
  * @typedef {{mediaCount: number, protectedCount: number}} Coverage
- * @typedef {{name: string, address: string, zone: string, up: boolean, full: boolean, registered: boolean, load: Load, coverage: Coverage | null}} ForwardingNode
+ * @typedef {{name: string, address: string, zone: string, region?: string, up: boolean, full: boolean, registered: boolean, load: Load, coverage: Coverage | null}} ForwardingNode
  * @typedef {{name: string, memberCount: number, ownerAddress: string, standbyAddress: string,
  *   droppedAddresses?: string[]}} Room
  * @typedef {{id: number, identity: string, name?: string, publishing: Record<string, boolean>}} Member
@@ -202,10 +202,10 @@ function renderNodes() {
   ];
   renderTable(
     '#nodes',
-    ['Node', 'Zone', 'State', 'Members', 'Standby reserve', 'Capacity', 'Owned rooms', 'Rooms as first standby'],
+    ['Node', nodes?.some((node) => node.region) ? 'Region / zone' : 'Zone', 'State', 'Members', 'Standby reserve', 'Capacity', 'Owned rooms', 'Rooms as first standby'],
     nodes?.map((node) => [
       node.name,
-      node.zone,
+      [node.region, node.zone].filter(Boolean).join(' / '),
       describeState(node),
       ...[node.load.participantCount, node.load.inheritedCount, node.load.capacity].map((count) =>
         node.up ? count : createUnknown(),

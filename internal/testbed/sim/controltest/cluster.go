@@ -39,6 +39,9 @@ type Options struct {
 	// NodeName names every node; if it is empty, each node's address is its name.
 	NodeName  string
 	DataRates datalog.Rates
+	// Regions get the nodes and the gateways in turn. RegionRoundTrips, in either order of a pair, delay their messages.
+	Regions          []string
+	RegionRoundTrips map[[2]string]time.Duration
 }
 
 // Cluster is a set of processes, their store and their clients.
@@ -96,11 +99,17 @@ func New(t testing.TB, options Options) *Cluster {
 		t: t, options: options, random: rand.New(rand.NewPCG(options.Seed, 1)),
 		processes: map[string]*Process{}, paths: map[[2]*Process]*path{}, clientsByUsername: map[string]*Client{},
 	}
+	if len(options.Regions) > 0 {
+		c.GetExtraDelay = c.getRegionDelay
+	}
 	for range cmp.Or(options.NodeCount, 3) {
 		c.AddNode()
 	}
 	for index := range cmp.Or(options.GatewayCount, 2) {
-		c.Gateways = append(c.Gateways, c.addProcess(fmt.Sprintf("gateway-%d", index), c.startGateway))
+		c.Gateways = append(c.Gateways, c.addProcess(fmt.Sprintf("gateway-%d", index), func(i *instance) {
+			i.process.Region, _ = c.locateProcess(index)
+			c.startGateway(i)
+		}))
 	}
 	c.Loop.RunFor(time.Second)
 	return c
@@ -109,18 +118,18 @@ func New(t testing.TB, options Options) *Cluster {
 // AddNode starts one more forwarding node.
 func (c *Cluster) AddNode() *Process {
 	index := len(c.Nodes)
-	zone := fmt.Sprintf("zone-%d", index%max(1, c.options.ZoneCount))
+	region, zone := c.locateProcess(index)
 	address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(index >> 8), byte(index)}), 10000)
 	node := c.addProcess(fmt.Sprintf("sfu-%d", index), func(i *instance) {
 		p := i.process
-		p.Zone, p.Workers = zone, newWorkers(i, max(1, c.options.WorkerCount))
+		p.Region, p.Zone, p.Workers = region, zone, newWorkers(i, max(1, c.options.WorkerCount))
 		postRoomEvent := i.postRoomEvent
 		if p.HasNoWebhooks {
 			postRoomEvent = nil
 		}
 		p.Node = control.New(control.Config{
 			Loop: i.loop, Network: i, Store: i, Workers: p.Workers, Random: c.forkRandom(), Logger: slog.New(slog.DiscardHandler),
-			Name: cmp.Or(c.options.NodeName, p.Address), Address: p.Address, Zone: zone, Fingerprint: fingerprint,
+			Name: cmp.Or(c.options.NodeName, p.Address), Address: p.Address, Zone: zone, Region: region, Fingerprint: fingerprint,
 			Candidates:      []mediaplane.Candidate{{Address: address, Protocol: ice.ProtocolUDP}},
 			MaxParticipants: c.options.MaxParticipants, EgressLimit: c.options.EgressLimit,
 			PostRoomEvent: postRoomEvent, ExpectsData: c.ExpectsData, DataRates: c.options.DataRates,
@@ -135,6 +144,7 @@ func (c *Cluster) startGateway(i *instance) {
 	i.process.Gateway = gateway.New(gateway.Config{
 		Loop: i.loop, Network: i, Store: i, Random: c.forkRandom(), Logger: slog.New(slog.DiscardHandler), Keyring: c.Keyring,
 		MaxConnections: cmp.Or(c.options.MaxConnections, gateway.DefaultMaxConnections), ExpectsData: c.ExpectsData,
+		Region: i.process.Region,
 	})
 	i.handler = i.process.Gateway
 }

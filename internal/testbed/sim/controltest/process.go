@@ -18,7 +18,7 @@ const (
 
 // Process is a gateway or a node, across restarts.
 type Process struct {
-	Address, Zone string
+	Address, Zone, Region string
 	// Node and Workers are set for a node, and Gateway for a gateway.
 	Node    *control.Node
 	Workers *Workers

@@ -1,0 +1,218 @@
+package control_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/gateway"
+	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// newRegionalCluster has nodesPerRegion nodes in two zones of each of us, eu and in, and one gateway in each.
+func newRegionalCluster(t *testing.T, nodesPerRegion, maxParticipants int) *controltest.Cluster {
+	c := controltest.New(t, controltest.Options{
+		Regions: []string{"us", "eu", "in"}, NodeCount: 3 * nodesPerRegion, GatewayCount: 3, ZoneCount: 2,
+		MaxParticipants: maxParticipants,
+		RegionRoundTrips: map[[2]string]time.Duration{
+			{"us", "eu"}: 90 * time.Millisecond, {"eu", "in"}: 140 * time.Millisecond, {"us", "in"}: 200 * time.Millisecond,
+		},
+	})
+	c.Loop.RunFor(5 * time.Second)
+	return c
+}
+
+// joinFromRegions joins one client for each of regions in turn, and waits until all are protected.
+func joinFromRegions(c *controltest.Cluster, room string, regions ...string) (clients []*controltest.Client) {
+	for _, region := range regions {
+		client := c.NewClient(room)
+		client.Claims.Region = region
+		clients = append(clients, client.Start())
+		c.WaitUntil(5*time.Second, "the join is confirmed", client.IsConfirmed)
+	}
+	c.WaitUntilProtected(5*time.Second, room, len(c.ReadRoster(room).Members))
+	return clients
+}
+
+// getHolderRegions returns the regions of the room's owner and standbys, in rank order.
+func getHolderRegions(c *controltest.Cluster, room string) string {
+	var regions []string
+	for _, node := range append(c.ListOwners(room), c.ListStandbys(room)...) {
+		regions = append(regions, node.Region)
+	}
+	return strings.Join(regions, " ")
+}
+
+func waitForHolderRegions(c *controltest.Cluster, timeout time.Duration, room, expected string) {
+	c.WaitUntil(timeout, fmt.Sprintf("room %q is held in %q", room, expected), func() bool {
+		return getHolderRegions(c, room) == expected
+	})
+}
+
+func checkSingleSessions(t *testing.T, clients []*controltest.Client) {
+	t.Helper()
+	for _, client := range clients {
+		if client.SessionCount != 1 || client.HasLeft {
+			t.Errorf("%s: expected 1 session and no leave, actual %d and left=%t",
+				client.Claims.Identity, client.SessionCount, client.HasLeft)
+		}
+	}
+}
+
+func TestRoomStartsInItsRegionWithANearAndAFarStandby(t *testing.T) {
+	c := newRegionalCluster(t, 3, 0)
+	for region, expected := range map[string]string{"us": "us us eu", "eu": "eu eu us", "in": "in in eu"} {
+		joinFromRegions(c, region, region, region)
+		c.Loop.RunFor(time.Second)
+		if actual := getHolderRegions(c, region); actual != expected {
+			t.Errorf("holders of the room in %s: expected %q, actual %q", region, expected, actual)
+		}
+		if owner, standby := c.GetRoles(region); owner.Zone == standby.Zone {
+			t.Errorf("the first standby of the room in %s shares the zone %s", region, owner.Zone)
+		}
+	}
+}
+
+func TestMemberWithoutAKnownClaimHasItsGatewaysRegion(t *testing.T) {
+	c := newRegionalCluster(t, 2, 0)
+	for index, claim := range []string{"", "mars"} {
+		room := fmt.Sprint("room-", index)
+		client := c.NewClient(room)
+		client.Claims.Region, client.OnlyGateway = claim, c.Gateways[2]
+		client.Start()
+		waitForHolderRegions(c, 5*time.Second, room, "in in eu")
+	}
+}
+
+func TestRoomMovesToItsMembersWithoutARejoin(t *testing.T) {
+	c := newRegionalCluster(t, 3, 0)
+	clients := joinFromRegions(c, "room", "us", "in", "in", "in", "in", "in", "in")
+	waitForHolderRegions(c, 30*time.Second, "room", "in in eu")
+	clients = append(clients, joinFromRegions(c, "room", "us", "us", "us", "us", "eu")...)
+	waitForHolderRegions(c, 30*time.Second, "room", "eu eu us")
+	owner, _ := c.GetRoles("room")
+	// One more member in us makes that region a little better.
+	clients = append(clients, joinFromRegions(c, "room", "us")...)
+	c.Loop.RunFor(time.Minute)
+	if actual, _ := c.GetRoles("room"); actual != owner || c.CountTakeovers() != 0 {
+		t.Errorf("expected the owner %s and no takeover, actual %s and %d", owner.Address, actual.Address, c.CountTakeovers())
+	}
+	checkSingleSessions(t, clients)
+	c.CheckRosters(clients...)
+}
+
+func TestRoomDoesNotMoveToARegionThatAClientCannotReach(t *testing.T) {
+	c := newRegionalCluster(t, 2, 0)
+	blocked := c.NewClient("room")
+	blocked.Claims.Region = "us"
+	for _, node := range c.ListRegionProcesses("eu") {
+		node.BlockedClients = []*controltest.Client{blocked}
+	}
+	c.WaitUntil(5*time.Second, "the join is confirmed", blocked.Start().IsConfirmed)
+	clients := append(joinFromRegions(c, "room", "eu", "eu", "eu"), blocked)
+	c.Loop.RunFor(3 * time.Minute)
+	if owner, _ := c.GetRoles("room"); owner.Region != "us" {
+		t.Errorf("owner's region: expected us, actual %s", owner.Region)
+	}
+	waitForHolderRegions(c, 30*time.Second, "room", "us us eu")
+	checkSingleSessions(t, clients)
+}
+
+func TestCrashesKeepARoomInItsRegion(t *testing.T) {
+	c := newRegionalCluster(t, 4, 0)
+	clients := joinFromRegions(c, "room", "eu", "eu")
+	for range 2 {
+		c.Loop.RunFor(2 * time.Second)
+		owner, standby := c.GetRoles("room")
+		owner.Kill()
+		c.WaitUntil(time.Second, "the near standby owns the room", func() bool { return slices.Contains(c.ListOwners("room"), standby) })
+		waitForHolderRegions(c, 20*time.Second, "room", "eu eu us")
+	}
+	checkSingleSessions(t, clients)
+}
+
+func TestDrainKeepsARoomInItsRegion(t *testing.T) {
+	c := newRegionalCluster(t, 3, 0)
+	clients := joinFromRegions(c, "room", "eu", "eu")
+	c.Loop.RunFor(2 * time.Second)
+	owner, _ := c.GetRoles("room")
+	isDrained := false
+	owner.Run(func() { owner.Node.Drain(func() { isDrained = true }) })
+	c.WaitUntil(20*time.Second, "the drain ends", func() bool { return isDrained })
+	if owner, _ := c.GetRoles("room"); owner.Region != "eu" {
+		t.Errorf("owner's region: expected eu, actual %s", owner.Region)
+	}
+	waitForHolderRegions(c, 20*time.Second, "room", "eu eu us")
+	checkSingleSessions(t, clients)
+}
+
+func TestRoomsSurviveTheLossOfTheirRegionAndReturn(t *testing.T) {
+	c := newRegionalCluster(t, 2, 0)
+	clients := slices.Concat(joinFromRegions(c, "lost", "eu", "eu"), joinFromRegions(c, "other", "us", "us"))
+	c.Loop.RunFor(3 * time.Second)
+	for _, process := range c.ListRegionProcesses("eu") {
+		process.Kill()
+	}
+	waitForHolderRegions(c, 20*time.Second, "lost", "us us in")
+	waitForHolderRegions(c, 20*time.Second, "other", "us us in")
+	clients = append(clients, joinFromRegions(c, "new", "eu", "eu")...)
+	waitForHolderRegions(c, 5*time.Second, "new", "us us in")
+	for _, process := range c.ListRegionProcesses("eu") {
+		process.Restart()
+	}
+	waitForHolderRegions(c, time.Minute, "lost", "eu eu us")
+	waitForHolderRegions(c, time.Minute, "new", "eu eu us")
+	waitForHolderRegions(c, time.Minute, "other", "us us eu")
+	checkSingleSessions(t, clients)
+}
+
+func TestFullRegionOverflowsToTheNearest(t *testing.T) {
+	c := newRegionalCluster(t, 2, 20)
+	regionCounts := map[string]int{}
+	for index := range 5 {
+		room := fmt.Sprint("room-", index)
+		joinFromRegions(c, room, "in", "in", "in", "in", "in", "in")
+		owner, _ := c.GetRoles(room)
+		regionCounts[owner.Region]++
+	}
+	if regionCounts["in"] < 2 || regionCounts["eu"] == 0 || regionCounts["us"] != 0 {
+		t.Errorf("expected at least 2 rooms in the region in, and the rest in eu, actual %v", regionCounts)
+	}
+}
+
+func TestNodeWatchesABoundedSetOfPeersInEachRegion(t *testing.T) {
+	countMessages := func(nodesPerRegion int) (count int) {
+		c := newRegionalCluster(t, nodesPerRegion, 0)
+		for _, node := range c.Nodes {
+			count -= node.SentCount
+		}
+		c.Loop.RunFor(10 * time.Second)
+		for _, node := range c.Nodes {
+			count += node.SentCount
+		}
+		return count / len(c.Nodes)
+	}
+	if small, large := countMessages(10), countMessages(19); large > small*21/20 {
+		t.Errorf("messages of a node: %d among 30 nodes, and %d among 57", small, large)
+	}
+}
+
+func TestRetireTakesARegion(t *testing.T) {
+	c := newRegionalCluster(t, 2, 0)
+	for _, process := range c.ListRegionProcesses("in") {
+		process.Kill()
+	}
+	c.Loop.RunFor(2 * time.Second)
+	var retired []gateway.NodeIdentity
+	c.Gateways[0].Run(func() {
+		c.Gateways[0].Gateway.RetireNodes(gateway.NodeSelector{Region: "in"}, func(nodes []gateway.NodeIdentity, _ *protocol.Error) {
+			retired = nodes
+		})
+	})
+	c.WaitUntil(2*time.Second, "both nodes of the region are retired", func() bool {
+		return len(retired) == 2 && retired[0].Region == "in" && retired[1].Region == "in"
+	})
+}
