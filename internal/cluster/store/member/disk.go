@@ -231,9 +231,6 @@ func (d *disk) removeGeneration(name string) error {
 // retireGenerations leaves only the generation at runningPath, whose history has identities.
 // Of the others, which logs describe, it deletes those that have no writes of their own.
 func (d *disk) retireGenerations(runningPath string, identities recovery.Identities, logs []recovery.Log) error {
-	if err := recovery.ConfirmOrigin(runningPath); err != nil {
-		return err
-	}
 	for _, log := range logs {
 		if identities.HasAllWrites(log) {
 			continue

@@ -18,7 +18,8 @@ const originFileName = "origin.json"
 type Origin struct {
 	Clocks Clocks
 	// NeedsSecondVoter means that the directory was merged for a store of several
-	// members, which acknowledges nothing until it has another voter.
+	// members, which acknowledges nothing until it has another voter. It never returns
+	// to one, since the removal of one of two voters would need the vote of the one that has stopped.
 	NeedsSecondVoter bool
 }
 

@@ -32,15 +32,6 @@ func WriteOrigin(directory string, origin Origin) error {
 	return ioutil.WriteAndSyncFile(filepath.Join(directory, originFileName), encoded, 0o600)
 }
 
-// ConfirmOrigin clears NeedsSecondVoter of a directory that serves, which an earlier release may later run as a cluster of one.
-func ConfirmOrigin(directory string) error {
-	origin := readOrigin(directory)
-	if !origin.NeedsSecondVoter {
-		return nil
-	}
-	return WriteOrigin(directory, Origin{Clocks: origin.Clocks})
-}
-
 // WriteLearner makes etcd start from directory with an empty log, under the given IDs.
 func WriteLearner(directory string, memberID, clusterID uint64) error {
 	return writeRaftLog(directory, memberID, clusterID, nil)
