@@ -12,9 +12,6 @@ import (
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
-// maxWriteCount rooms are written at once. More end a report sooner, until the store's deadline is exceeded.
-const maxWriteCount = 16
-
 // Archive holds the latest committed state that a node has seen of each room that it holds or recently held.
 type Archive struct {
 	loop   *eventloop.Loop
@@ -32,16 +29,6 @@ type archivedCopy struct {
 	usageTime eventloop.Time
 	// retiredEpoch is the highest of the earlier rooms of this name.
 	retiredEpoch profile.Epoch
-}
-
-// report is the transfer of an Archive to one generation.
-type report struct {
-	target roster.ReportTarget
-	// unwritten holds the rooms that wait for one of the writeCount writes in progress to end.
-	unwritten  []string
-	writeCount int
-	// done is nil once it has been called.
-	done func()
 }
 
 // NewArchive returns an empty Archive.
@@ -101,8 +88,7 @@ func (a *Archive) ApplyDelta(delta *roster.Delta) {
 		a.replaceCopy(updated, a.sweepTimes[1])
 	}
 	if isLater && a.report != nil {
-		a.report.unwritten = append(a.report.unwritten, room)
-		a.startWrites()
+		a.report.addRoom(room)
 	}
 }
 
@@ -156,42 +142,5 @@ func (a *Archive) RemoveExpired(source store.Store, clockTime storeclock.Time, i
 func (a *Archive) RemoveExpiredRosters(isHeld func(room string) bool) {
 	maps.DeleteFunc(a.copies, func(room string, archived *archivedCopy) bool {
 		return archived.Header.MemberCount > 0 && a.isExpired(archived) && !isHeld(room)
-	})
-}
-
-// StartReport writes every copy to target, and then calls done. It abandons an earlier report.
-func (a *Archive) StartReport(target roster.ReportTarget, done func()) {
-	a.report = &report{target: target, unwritten: slices.Sorted(maps.Keys(a.copies)), done: done}
-	a.startWrites()
-}
-
-// EndReport follows the opening of the generation.
-func (a *Archive) EndReport() { a.report = nil }
-
-func (a *Archive) startWrites() {
-	r := a.report
-	for ; r.writeCount < maxWriteCount && len(r.unwritten) > 0; r.unwritten = r.unwritten[1:] {
-		if copied := a.GetCopy(r.unwritten[0]); copied != nil {
-			r.writeCount++
-			a.writeCopy(r, copied)
-		}
-	}
-	if done := r.done; r.writeCount == 0 && done != nil {
-		r.done = nil
-		done()
-	}
-}
-
-func (a *Archive) writeCopy(r *report, copied *roster.Copy) {
-	roster.Restore(a.loop, r.target, copied, func(err error) {
-		switch {
-		case a.report != r:
-		case err != nil:
-			a.logger.Debug("room report failed", "room", copied.Header.Room, "error", err)
-			a.loop.RunAfter(roster.RetryInterval, func() { a.writeCopy(r, copied) })
-		default:
-			r.writeCount--
-			a.startWrites()
-		}
 	})
 }

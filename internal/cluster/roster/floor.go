@@ -192,17 +192,10 @@ func (h Header) newFloorCondition() store.Condition {
 	return store.Condition{Key: schema.GetFloorKey(h.Room), Revision: h.Floors.DeletedRevision}
 }
 
-func newFloorGets(room string) []store.Operation {
-	return []store.Operation{
-		{Kind: store.Get, Key: schema.GetFloorKey(room)}, {Kind: store.Get, Key: schema.LossFloorKey}, {Kind: store.Get, Key: schema.BackupFloorKey},
-	}
-}
-
-// parseFloors decodes the result of newFloorGets.
-func parseFloors(entries [][]store.Entry) (Floors, error) {
-	deleted, revision, deletedErr := parseFloor[bucketFloor](entries[0])
-	lost, _, lostErr := parseFloor[Floor](entries[1])
-	backup, _, backupErr := parseFloor[Floor](entries[2])
+func parseFloors(deletedEntries, lostEntries, backupEntries []store.Entry) (Floors, error) {
+	deleted, revision, deletedErr := parseFloor[bucketFloor](deletedEntries)
+	lost, _, lostErr := parseFloor[Floor](lostEntries)
+	backup, _, backupErr := parseFloor[Floor](backupEntries)
 	return Floors{deleted.Floor, lost, backup, revision, deleted.Losses}, errors.Join(deletedErr, lostErr, backupErr)
 }
 

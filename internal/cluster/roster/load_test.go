@@ -117,10 +117,14 @@ func TestLongLogIsReplicatedAndRestoredInPages(t *testing.T) {
 		}
 		expected := s.readRoster(t)
 		s.database.Restore(image)
-		Restore(s.loop, ReportTarget{Store: boundedStore{s}}, replica, func(err error) {
+		requireNoError := func(err error) {
 			if err != nil {
 				t.Fatal(err)
 			}
+		}
+		ReadHeader(s, replica.Header.Room, func(stored Header, err error) {
+			requireNoError(err)
+			Restore(s.loop, ReportTarget{Store: boundedStore{s}}, replica, stored, requireNoError)
 		})
 		s.loop.RunFor(5 * time.Millisecond)
 		s.timeoutShare = 0.2

@@ -10,9 +10,11 @@ import (
 )
 
 const (
+	// MaxHeaderReadCount leaves operations for the two floors of all rooms, and one for the caller's store.
+	MaxHeaderReadCount = (store.MaxOperations - 3) / 2
 	// headersPerPage take about 5 ms to decode. Larger pages make a scan faster, and delay the loop's other work.
-	headersPerPage = 1000
-	// firstPageBucketCount holds headersPerPage at 128,000 rooms. Each page's density sizes the next.
+	headersPerPage = 500
+	// firstPageBucketCount holds headersPerPage at 64,000 rooms. Each page's density sizes the next.
 	firstPageBucketCount = 32
 )
 
@@ -70,16 +72,27 @@ func (c *Copy) toCommitted() Committed {
 
 // ReadHeader reads the header of room, with its Floors. If the room does not exist, it is not IsStored.
 func ReadHeader(source store.Store, room string, done func(Header, error)) {
-	source.Execute(store.Transaction{Then: append(newFloorGets(room), newHeaderGet(room))}, func(result store.Result, err error) {
-		var header Header
-		if err == nil {
-			header, err = parseHeader(result.Entries[len(result.Entries)-1])
+	ReadHeaders(source, []string{room}, func(headers []Header, err error) { done(headers[0], err) })
+}
+
+// ReadHeaders is ReadHeader for up to MaxHeaderReadCount rooms at one instant. Even after an error, each has a Header.
+func ReadHeaders(source store.Store, rooms []string, done func([]Header, error)) {
+	gets := []store.Operation{{Kind: store.Get, Key: schema.LossFloorKey}, {Kind: store.Get, Key: schema.BackupFloorKey}}
+	for _, room := range rooms {
+		gets = append(gets, store.Operation{Kind: store.Get, Key: schema.GetFloorKey(room)}, newHeaderGet(room))
+	}
+	source.Execute(store.Transaction{Then: gets}, func(result store.Result, err error) {
+		headers := make([]Header, len(rooms))
+		for index, room := range rooms {
+			if err == nil {
+				headers[index], err = parseHeader(result.Entries[2*index+3])
+			}
+			if err == nil {
+				headers[index].Floors, err = parseFloors(result.Entries[2*index+2], result.Entries[0], result.Entries[1])
+			}
+			headers[index].Room = room
 		}
-		if err == nil {
-			header.Floors, err = parseFloors(result.Entries)
-		}
-		header.Room = room
-		done(header, err)
+		done(headers, err)
 	})
 }
 

@@ -51,26 +51,41 @@ func (h Header) IsLostFrom(stored Header) bool {
 	return stored.Precedes(h)
 }
 
-// Restore writes source back. If the store has the same or a later state of the room, it
-// only marks that as reported. Any number of nodes may do so at once: the latest Copy prevails. After an error it must be called again.
-func Restore(loop *eventloop.Loop, target ReportTarget, source *Copy, done func(error)) {
+// NeedsWrite reports whether a Copy with header adds anything to stored, which is from ReadHeader.
+func (t ReportTarget) NeedsWrite(header, stored Header) bool {
+	return header.replaces(stored) ||
+		stored.MemberCount > 0 && stored.Revision < t.StartRevision && header.confirms(stored, t.Address)
+}
+
+// Restore writes source over stored, for which NeedsWrite must hold. If stored is the same or a later state of
+// the room, it only marks that as reported. Any number of nodes may do so at once: the latest Copy prevails.
+// After an error it must be called again, with a header that is read anew.
+func Restore(loop *eventloop.Loop, target ReportTarget, source *Copy, stored Header, done func(error)) {
+	if !source.Header.replaces(stored) {
+		markReported(target, stored, done)
+		return
+	}
 	// ApplyDelta may modify source meanwhile.
 	copied := *source
 	copied.Members = slices.Clone(source.Members)
-	ReadHeader(target, copied.Header.Room, func(stored Header, err error) {
-		header := copied.Header
-		// The owner's next write compares the exact value of its header, which a standby's Copy lacks.
-		isOwnState := header.IsStored() && stored.IsStored() && !header.Precedes(stored) && header.Encoded != stored.Encoded
-		switch {
-		case err != nil:
-			done(err)
-		case header.IsLostFrom(stored) || isOwnState:
-			runUnlessBeingRestored(loop, target, stored, done, func() { replaceRoom(loop, target, stored, &copied, done) })
-		case stored.MemberCount > 0 && stored.Revision < target.StartRevision && header.confirms(stored, target.Address):
-			markReported(target, stored, done)
-		default:
-			done(nil)
-		}
+	runUnlessBeingRestored(loop, target, stored, done, func() { replaceRoom(loop, target, stored, &copied, done) })
+}
+
+func (h Header) replaces(stored Header) bool {
+	// The owner's next write compares the exact value of its header, which a standby's Copy lacks.
+	isOwnState := h.IsStored() && stored.IsStored() && !h.Precedes(stored) && h.Encoded != stored.Encoded
+	return isOwnState || h.IsLostFrom(stored)
+}
+
+// readMemberEntries needs no read for an absent room, since a roster is deleted together with its header.
+func readMemberEntries(source store.Store, stored Header, done func([]store.Entry, error)) {
+	if !stored.IsStored() {
+		done(nil, nil)
+		return
+	}
+	read := schema.NewPrefixOperation(store.Get, getMemberPrefix(stored.Room))
+	source.Execute(store.Transaction{Then: []store.Operation{read}}, func(result store.Result, err error) {
+		done(slices.Concat(result.Entries...), err)
 	})
 }
 
@@ -101,13 +116,12 @@ func replaceRoom(loop *eventloop.Loop, target store.Store, stored Header, source
 		w.header.encode()
 	}
 	// The first write compares stored, and so fails if the keys have changed since it was read.
-	read := schema.NewPrefixOperation(store.Get, getMemberPrefix(room))
-	target.Execute(store.Transaction{Then: []store.Operation{read}}, func(result store.Result, err error) {
+	readMemberEntries(target, stored, func(entries []store.Entry, err error) {
 		if err != nil {
 			done(err)
 			return
 		}
-		listMemberWrites(loop, result.Entries[0], source, func(operations []store.Operation) {
+		listMemberWrites(loop, entries, source, func(operations []store.Operation) {
 			if stored.IsOtherRoom(w.header) {
 				w.operations = append(w.operations, schema.NewPrefixOperation(store.Delete, GetMessagePrefix(room)))
 			}

@@ -54,15 +54,14 @@ type generationReporter struct{ *Node }
 func (n generationReporter) WriteCopies(target roster.ReportTarget, done func()) {
 	target.Address = n.self.Address
 	n.clock.HandleLoss()
-	for _, r := range n.rooms.ListValues() {
-		if r.archiveRoster(); r.roster.GetWriter() != nil {
-			// The write fails if the store has a later state of the room, or a later room of its name.
-			r.roster.GetWriter().StageHeader()
-		}
-	}
 	n.archive.RemoveExpiredRosters(n.isRoomHeld)
 	n.payloads.EndReport()
-	n.archive.StartReport(target, func() { n.payloads.StartReport(target, done) })
+	owner := generation.Owner{Rooms: n.listOwnedRooms(), Refresh: func(room string) {
+		if r := n.rooms.Get(room); r != nil {
+			r.archiveRoster()
+		}
+	}}
+	n.archive.StartReport(target, owner, func() { n.payloads.StartReport(target, done) })
 }
 
 func (n generationReporter) WriteReport(target store.Store, generationID string, done func(error)) {
@@ -86,6 +85,34 @@ func (n generationReporter) HandleOpen(hasMissed bool) {
 	for r := range n.rooms.IterateValues() {
 		r.roster.HandleNewGeneration()
 	}
+	n.verifyHeaders(n.listOwnedRooms())
+}
+
+func (n *Node) listOwnedRooms() (names []string) {
+	for r := range n.rooms.IterateValues() {
+		names = append(names, r.key.Name)
+	}
+	return names
+}
+
+// verifyHeaders fences each owner of rooms whose report has not prevailed. It spares the others a write.
+func (n *Node) verifyHeaders(rooms []string) {
+	if len(rooms) == 0 {
+		return
+	}
+	roster.ReadHeaders(n.store, rooms[:min(len(rooms), roster.MaxHeaderReadCount)], func(headers []roster.Header, err error) {
+		if err != nil {
+			n.loop.RunAfter(roster.RetryInterval, func() { n.verifyHeaders(rooms) })
+			return
+		}
+		for _, stored := range headers {
+			r := n.rooms.Get(stored.Room)
+			if r != nil && r.roster.GetWriter() != nil && r.roster.GetWriter().GetHeader().Encoded != stored.Encoded {
+				r.roster.GetWriter().StageHeader()
+			}
+		}
+		n.verifyHeaders(rooms[len(headers):])
+	})
 }
 
 func (n generationReporter) NeedsTombstone(tombstone roster.Tombstone) bool {

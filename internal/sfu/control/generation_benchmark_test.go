@@ -3,6 +3,7 @@ package control_test
 import (
 	"fmt"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
@@ -40,7 +41,12 @@ func BenchmarkGenerationOpening(b *testing.B) {
 					writeCount++
 				}
 			}
+			// All processes share one heap here, whose collection would be charged to each.
 			runtime.GC()
+			defer debug.SetGCPercent(debug.SetGCPercent(-1))
+			c.Loop.RunFor(time.Second)
+			b.ReportMetric(1000*nodeTime.Seconds(), "usual-node-callback-ms")
+			nodeTime, gatewayTime, readCount, writeCount = 0, 0, 0, 0
 			loseStore(c, memstore.New())
 			wait := c.WaitUntil(time.Minute, "the generation is open", func() bool {
 				record := c.ReadGeneration()
