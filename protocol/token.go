@@ -85,6 +85,8 @@ type ResumeClaims struct {
 	Generation string `json:"generation,omitempty"`
 	// Attempt is that of the connection whose confirmed Joined has carried the token.
 	Attempt uint32 `json:"attempt,omitempty"`
+	// Section is the index of the member's section, in a room that spans nodes.
+	Section int `json:"section,omitempty"`
 }
 
 type accessToken struct {

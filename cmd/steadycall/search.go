@@ -26,6 +26,7 @@ func newSearchCommand() *cobra.Command {
 	command.Flags().BoolVar(&options.IsExtended, "extended", false, "Draw every fault action, larger rooms, screen shares and varying links.")
 	command.Flags().BoolVar(&options.HasRequests, "requests", false, "Add mutes, removals, ends, data messages, resumes and further partitions.")
 	command.Flags().BoolVar(&options.HasLimitedCPU, "limited-cpu", false, "Give the nodes too little CPU, and starve several at once.")
+	command.Flags().BoolVar(&options.IsSpread, "spread", false, "Divide every room into sections of one or two members.")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		failedSeeds, kindCounts := map[uint64]bool{}, map[string]int{}

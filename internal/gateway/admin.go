@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
@@ -29,6 +30,8 @@ type RoomSummary struct {
 	StandbyAddress string `json:"standbyAddress"`
 	// DroppedAddresses are those of the former holders that have neither acknowledged their drop nor been retired.
 	DroppedAddresses []string `json:"droppedAddresses,omitempty"`
+	// Sections lists the further sections of a room that spans nodes. Its other members are at OwnerAddress.
+	Sections []SectionSummary `json:"sections,omitempty"`
 }
 
 // ListRooms reads the rooms that have members, in name order. Like every method
@@ -38,11 +41,13 @@ func (g *Gateway) ListRooms(done func([]RoomSummary, *protocol.Error)) {
 }
 
 func (g *Gateway) scanRooms(done func([]RoomSummary, *protocol.Error)) {
-	summaries := []RoomSummary{}
+	summaries, sections := []RoomSummary{}, map[string][]SectionSummary{}
 	roster.ScanHeaders(g.store, func(headers []roster.Header) {
 		for _, h := range headers {
-			if h.MemberCount > 0 {
-				summaries = append(summaries, RoomSummary{h.Room, h.MemberCount, h.Version, h.Owner.Epoch, h.Owner.Address, h.Standby.Address, h.Exposure.ListAddresses()})
+			if room, index := schema.ParseSectionName(h.Room); index != 0 && (h.MemberCount > 0 || !h.Exposure.IsEmpty()) {
+				sections[room] = append(sections[room], newSectionSummary(index, h))
+			} else if h.MemberCount > 0 {
+				summaries = append(summaries, RoomSummary{h.Room, h.MemberCount, h.Version, h.Owner.Epoch, h.Owner.Address, h.Standby.Address, h.Exposure.ListAddresses(), nil})
 			}
 		}
 	}, func(err error) {
@@ -51,6 +56,11 @@ func (g *Gateway) scanRooms(done func([]RoomSummary, *protocol.Error)) {
 			return
 		}
 		slices.SortFunc(summaries, func(a, b RoomSummary) int { return strings.Compare(a.Name, b.Name) })
+		for index := range summaries {
+			summary := &summaries[index]
+			summary.Sections = sections[summary.Name]
+			slices.SortFunc(summary.Sections, func(a, b SectionSummary) int { return cmp.Compare(a.Index, b.Index) })
+		}
 		done(summaries, nil)
 	})
 }
@@ -86,9 +96,8 @@ func (g *Gateway) RemoveMember(room, identity string, done RestrictionCallback, 
 
 // GetMemberStats explains the connection and quality of a member.
 func (g *Gateway) GetMemberStats(room, identity string, done func(wire.MemberStats, *protocol.Error)) {
-	g.callForRoom(wire.AdminRequest{Action: wire.AdminGetStats, Room: room, Identity: identity}, func(reply wire.AdminReply) {
-		done(reply.Stats, reply.Error)
-	})
+	g.callForRoom(wire.AdminRequest{Action: wire.AdminGetStats, Room: room, Identity: identity},
+		g.followStats(room, identity, func(reply wire.AdminReply) { done(reply.Stats, reply.Error) }))
 }
 
 // EndRoom removes every member of room.
@@ -137,7 +146,7 @@ func (g *Gateway) callForRoom(request wire.AdminRequest, done func(wire.AdminRep
 		switch {
 		case err != nil:
 			done(wire.AdminReply{Error: err})
-		case !request.WasEmpty:
+		case !request.WasEmpty, len(header.Span.Indexes) > 0:
 			g.callOwner(request, done)
 		case request.Action == wire.AdminRemove && header.IsStored():
 			// The identity may have left between a failed attempt and this one, and that leave revoked no token.
@@ -155,6 +164,10 @@ func (g *Gateway) callForRoom(request wire.AdminRequest, done func(wire.AdminRep
 func (g *Gateway) readHeader(room string, done func(roster.Header, *protocol.Error)) {
 	g.runAfterStatusExchange(func() {
 		roster.ReadHeader(g.store, room, func(header roster.Header, err error) {
+			if schema.IsSectionName(room) {
+				// No room has such a name.
+				header = roster.Header{}
+			}
 			if err == nil && header.IsIncomplete {
 				err = roster.ErrIncomplete
 			}

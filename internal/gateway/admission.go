@@ -111,8 +111,8 @@ func (c *Connection) handleReplacement(replacement *wire.Replacement) {
 
 // sendCancellation passes on a leave that has followed a join which is still unanswered.
 func (c *Connection) sendCancellation() {
-	if c.isJoinCancelled && c.state.AttachmentID != 0 {
-		c.route.link.send(&wire.Envelope{Request: &wire.Request{AttachmentID: c.state.AttachmentID, Message: protocol.ClientMessage{Leave: &protocol.Leave{}}}})
+	if c.isJoinCancelled && c.attachmentID != 0 {
+		c.route.link.send(&wire.Envelope{Request: &wire.Request{AttachmentID: c.attachmentID, Message: protocol.ClientMessage{Leave: &protocol.Leave{}}}})
 	}
 }
 

@@ -96,7 +96,7 @@ func (c *Connection) writeData() {
 	}
 	if queue.unreportedBytes >= wire.AttachmentDataWindow/receiptsPerWindow && c.isAttached {
 		link := c.route.link
-		link.receipt.Written = append(link.receipt.Written, wire.WrittenData{AttachmentID: c.state.AttachmentID, ByteCount: queue.unreportedBytes})
+		link.receipt.Written = append(link.receipt.Written, wire.WrittenData{AttachmentID: c.attachmentID, ByteCount: queue.unreportedBytes})
 		queue.unreportedBytes = 0
 		link.scheduleReceipt()
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 func TestRequestThatKeepsTheSessionEndsTheReportOfLostMedia(t *testing.T) {
-	c := &Connection{gateway: &Gateway{loop: eventloop.New(eventloop.Time(time.Hour))}, isAttached: true}
+	c := &Connection{gateway: &Gateway{loop: eventloop.New(eventloop.Time(time.Hour))}, binding: binding{isAttached: true}}
 	for _, keepsSession := range []bool{false, true} {
 		c.recordRejoin(&protocol.Rejoin{KeepsSession: keepsSession})
 		if actual := c.hasLostMedia(); actual == keepsSession {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -47,6 +48,10 @@ func (g *Gateway) readCommitted(room string, done rosterCallback) {
 		if err != nil {
 			done(committed, g.newStoreError(fmt.Sprintf("read room %q", room), err))
 			return
+		}
+		if schema.IsSectionName(room) {
+			// No room has such a name.
+			committed = roster.Committed{}
 		}
 		committed.Generation = g.store.GetOpenRecord().ID
 		done(committed, nil)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/placement"
 	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
@@ -185,6 +186,8 @@ func (r *route) sendLocate() {
 	r.locateID = r.gateway.allocateID()
 	r.askedUsers = slices.DeleteFunc(r.users.ListValues(), func(user routeUser) bool { return !user.isAdmitted() })
 	locate.ID, locate.IsAdmitted, locate.HasNoJoin = r.locateID, len(r.askedUsers) > 0, len(r.askedUsers) == r.users.GetCount()
+	// Only the room's writer can tell a member that it has left, so an absent section is created again.
+	locate.HasNoJoin = locate.HasNoJoin && !schema.IsSectionName(r.room)
 	r.askedLink.pendingCount += placement.GetExpectedSize(r.sizeHint, r.askedLink.peer.Load.Capacity)
 	r.askedLink.send(&wire.Envelope{Locate: locate})
 	r.locateTimer.SetAfter(locateTimeout + 2*r.gateway.monitor.GetMaxRoundTrip())

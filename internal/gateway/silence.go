@@ -17,17 +17,27 @@ func hasLostMedia(routes ...*route) bool { return holdsForHalf(routeUser.hasLost
 // isRejoining reports whether at least half of the route's clients wait for the offer of a rejoin.
 func (r *route) isRejoining() bool {
 	return holdsForHalf(func(user routeUser) bool {
-		connection, isClient := user.(*Connection)
-		return isClient && connection.rejoinTime != 0
+		switch user := user.(type) {
+		case *Connection:
+			// The media of a further section does not depend on this owner.
+			return user.rejoinTime != 0 || user.section != nil
+		case *sectionAttachment:
+			return user.connection.rejoinTime != 0
+		default:
+			return false
+		}
 	}, r)
 }
 
+// holdsForHalf leaves out the clients whose media is in a further section, unless condition holds for them.
 func holdsForHalf(condition func(routeUser) bool, routes ...*route) bool {
 	matchCount, userCount := 0, 0
 	for _, r := range routes {
 		for _, user := range r.users.ListValues() {
-			if userCount++; condition(user) {
-				matchCount++
+			if c, isClient := user.(*Connection); condition(user) {
+				matchCount, userCount = matchCount+1, userCount+1
+			} else if !isClient || c.section == nil {
+				userCount++
 			}
 		}
 	}

@@ -21,6 +21,7 @@ type Exposure struct {
 }
 
 // ExposureRecord is a grant that the header has dropped. Its replica has a roster version from MinVersion to MaxVersion.
+// In a section, MaxVersion also bounds its member IDs.
 type ExposureRecord struct {
 	Grant      Grant  `json:"grant"`
 	MinVersion uint64 `json:"minVersion,omitzero"`
@@ -84,7 +85,9 @@ func (h *Header) recordDroppedHolders(previous Header) {
 	}
 	for _, holder := range previous.ListHolders() {
 		if !h.HasHolder(holder) {
-			record := ExposureRecord{Grant: holder, MinVersion: h.Exposure.AcknowledgedVersion, MaxVersion: h.Version}
+			record := ExposureRecord{
+				Grant: holder, MinVersion: h.Exposure.AcknowledgedVersion, MaxVersion: max(h.Version, uint64(h.Span.MaxMemberID)),
+			}
 			h.Exposure.Records = append(slices.Clip(h.Exposure.Records), record)
 		}
 	}

@@ -65,6 +65,7 @@ type Header struct {
 	Exposure Exposure `json:"exposure,omitzero"`
 	// DroppedHolders has at most one element for each address. The slice is immutable.
 	DroppedHolders []DroppedHolder `json:"droppedHolders,omitempty"`
+	Span           Span            `json:"span,omitzero"`
 	// IsIncomplete means that Restore has written only a part of the roster.
 	IsIncomplete bool `json:"incomplete,omitzero"`
 	// Encoded is the value of the header's key, or empty if the room does not exist. A rising WriteTime makes it unique.
@@ -120,6 +121,8 @@ type Record struct {
 	VideoSlots       int             `json:"videoSlots"`
 	IsSignallingOnly bool            `json:"signallingOnly,omitempty"`
 	UpdateSequence   uint32          `json:"updateSequence,omitempty"`
+	// Section is the index of the section that forwards the member's media. It never changes.
+	Section int `json:"section,omitzero"`
 	// JoinAttempt is that of the join which has added the member.
 	JoinAttempt uint32 `json:"attempt,omitempty"`
 	// MuteVersions holds the version of each source's latest mute by an administrator.

@@ -20,6 +20,8 @@ type State struct {
 	// requests covers the members, and the former members whose leave is in log.
 	requests map[requestKey]protocol.MemberID
 	log      []Change
+	// sectionSizes holds the number of members by Record.Section.
+	sectionSizes []int
 }
 
 // buildState passes the State of room to done. A large one takes several steps of loop.
@@ -123,6 +125,9 @@ func (s *State) WasEmptySince(version uint64) bool {
 }
 
 func (s *State) putMember(record Record) {
+	if s.members.Get(record.ID) == nil {
+		s.addToSection(record.Section, 1)
+	}
 	s.members.Put(record.ID, &record)
 	s.identities[record.Identity] = record.ID
 	s.requests[getRequestKey(&record)] = record.ID
@@ -132,6 +137,7 @@ func (s *State) applyChange(change Change) {
 	s.version = change.Version
 	s.log = append(s.log, change)
 	if change.Kind == protocol.ChangeLeave {
+		s.addToSection(change.Record.Section, -1)
 		s.members.Delete(change.Record.ID)
 		delete(s.identities, change.Record.Identity)
 	} else {

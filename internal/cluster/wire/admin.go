@@ -64,6 +64,8 @@ type AdminReply struct {
 	ID    uint64
 	Error *protocol.Error
 	Stats MemberStats
+	// Section, if it is not 0, has the member of an AdminGetStats, and must be asked instead.
+	Section int
 	// Enforcement means that a mute, removal or end is stored. Unless it IsEnforced, further replies can follow.
 	Enforcement *Enforcement
 	Takeovers   []Takeover
@@ -104,6 +106,7 @@ type MemberStats struct {
 type Takeover struct {
 	Time          eventloop.WallTime `json:"time"`
 	Room          string             `json:"room"`
+	Section       int                `json:"section,omitzero"`
 	Epoch         profile.Epoch      `json:"epoch"`
 	PreviousOwner string             `json:"previousOwner"`
 	IsPlanned     bool               `json:"planned"`

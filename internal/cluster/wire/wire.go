@@ -56,6 +56,9 @@ type Envelope struct {
 
 	Payloads *PayloadMessage
 
+	SectionFeed   *SectionFeed
+	SectionStatus *SectionStatus
+
 	AdminRequest *AdminRequest
 	AdminReply   *AdminReply
 }

@@ -39,6 +39,7 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 		n.lookups.HandleLocate(address, envelope.Locate)
 	case envelope.Location != nil:
 		n.handleLocation(address, envelope.Location)
+		n.handleSectionLocation(envelope.Location)
 	case envelope.Query != nil:
 		n.handleQuery(address, envelope.Query.Room)
 	case envelope.IsDirectoryRequest:
@@ -85,6 +86,8 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 		n.handleStrayAudio(*envelope.StrayAudio)
 	case envelope.Payloads != nil:
 		n.payloads.HandleMessage(address, envelope.Payloads)
+	case envelope.SectionFeed != nil, envelope.SectionStatus != nil:
+		n.handleSectionMessage(envelope)
 	case envelope.AdminRequest != nil:
 		n.handleAdminRequest(address, envelope.AdminRequest)
 	}
@@ -135,6 +138,7 @@ func (n *Node) HandleEvent(event mediaplane.Event) {
 	case mediaplane.SpeakersChanged:
 		if room := n.getRoom(event.Room.Name, event.Room.Epoch); room != nil {
 			room.media.HandleSpeakers(event.Speakers)
+			room.sections.RunTick()
 		}
 	case mediaplane.AbsenceProbed:
 		if m := n.getSessionMember(event.Key); m != nil {

@@ -44,7 +44,7 @@ func (n *Node) handleHeartbeat(address string, heartbeat *wire.Heartbeat) {
 func (n *Node) listOccupiedRooms() []wire.RoomVersion {
 	occupied := make([]wire.RoomVersion, 0, n.rooms.GetCount())
 	for r := range n.rooms.IterateValues() {
-		if r.media.GetMemberCount() > 0 {
+		if r.roster.GetMemberCount() > 0 {
 			occupied = append(occupied, wire.RoomVersion{Name: r.key.Name, Version: r.roster.GetVersion()})
 		}
 	}

@@ -29,6 +29,7 @@ import (
 	"github.com/curvato/steadycall/internal/sfu/scheduler"
 	"github.com/curvato/steadycall/internal/sfu/section"
 	"github.com/curvato/steadycall/internal/sfu/session"
+	"github.com/curvato/steadycall/internal/sfu/spread"
 	"github.com/curvato/steadycall/internal/sfu/storeaccess"
 )
 
@@ -61,6 +62,10 @@ type Config struct {
 	MaxParticipants int
 	// EgressLimit caps the node's total egress; 0 means no limit.
 	EgressLimit bwe.Bitrate
+	// SpreadsRooms lets a room that outgrows its node span several. journal/sections.md says why it is off.
+	SpreadsRooms bool
+	// SectionSize, if a test sets it, spreads every larger room over sections of that size.
+	SectionSize int
 	// DataRates is the cluster's budget for data messages.
 	DataRates datalog.Rates
 	// PostRoomEvent, if it is set, makes one attempt to deliver an event of a room
@@ -106,6 +111,7 @@ type Node struct {
 	dismissals   dismissals
 	rosters      *room.Service
 	sections     *section.Service
+	spread       *spread.Service
 	// participantCount, reservedCount and hintedCount are the sums over rooms, and replicatedCount is reservedCount for those with a standby.
 	participantCount, reservedCount, hintedCount, replicatedCount int
 	growth                                                        placement.GrowthForecast
@@ -168,6 +174,7 @@ func New(config Config) *Node {
 		Store:            n.store.GetUnguarded(), IsStoreFailing: n.store.IsFailing,
 	})
 	n.maintenanceTimer = n.loop.RunAfter(maintenanceInterval, n.runMaintenance)
+	n.startSpread()
 	n.startLookups()
 	return n
 }
@@ -271,6 +278,7 @@ func (n *Node) handleTick() {
 	n.checkOwners()
 	n.checkSizeLimits()
 	for _, r := range n.rooms.ListValues() {
+		r.sections.RunTick()
 		r.media.UpdateBeaconProof()
 	}
 }

@@ -84,9 +84,9 @@ func (r replicatedRoom) GetReservedCount() int       { return r.reservedCount }
 func (r replicatedRoom) HasWaitingRestriction() bool { return r.roster.HasWaitingRestriction() }
 
 func (r replicatedRoom) GetMember(id protocol.MemberID) *wire.MemberState {
-	return r.media.GetState(id)
+	return r.roster.GetState(id)
 }
-func (r replicatedRoom) IterateMembers() iter.Seq[*wire.MemberState] { return r.media.IterateStates() }
+func (r replicatedRoom) IterateMembers() iter.Seq[*wire.MemberState] { return r.roster.IterateStates() }
 
 func (r replicatedRoom) GetMove() replication.Move {
 	if r.move == nil {
@@ -101,11 +101,12 @@ func (r replicatedRoom) NewMessage() *wire.Replication {
 		Room: r.key.Name, Owner: n.newGrant(r.key.Epoch), RosterVersion: r.roster.GetVersion(), ReservedCount: r.reservedCount,
 		HintLifetime: r.getHintLifetime(), IsDamped: now < r.dampedUntil, IsDraining: n.drain != nil,
 		LastSerial: r.media.GetLastSerial(), SendTime: int64(now), Data: r.roster.GetDataStatus(),
+		Sections: r.sections.GetDirectory(),
 	}
 }
 
 func (r replicatedRoom) NeedsStandbys() bool {
-	return r.participantCount > 0 || r.reservation.isPending || r.roster.HasStateToKeep()
+	return r.participantCount > 0 || r.roster.GetMemberCount() > 0 || r.reservation.isPending || r.roster.HasStateToKeep()
 }
 
 func (r replicatedRoom) HandleDrop(link *replication.Link) { r.media.HandleStandbyDrop(link.Epoch) }

@@ -90,14 +90,11 @@ func (r *ownedRoom) admitBesideReservation(count int) *protocol.Error {
 }
 
 // admitMember returns nil if the node has capacity for one more member of this room.
-func (r *ownedRoom) admitMember(identity string) *protocol.Error {
+func (r *ownedRoom) admitMember() *protocol.Error {
 	n := r.node
-	if r.reservation.refusal != nil {
-		return r.reservation.refusal
-	}
 	resources := n.getResources()
 	isReserved := r.participantCount < r.reservedCount && n.participantCount < resources.MaxParticipants
-	if isReserved || r.roster.GetWriter().Staged.FindIdentity(identity) != 0 {
+	if isReserved {
 		return nil
 	}
 	// The growth of this room alone does not indicate a surge at the peers.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/detector"
@@ -12,6 +13,7 @@ import (
 	"github.com/curvato/steadycall/internal/sfu/replication"
 	"github.com/curvato/steadycall/internal/sfu/room"
 	"github.com/curvato/steadycall/internal/sfu/section"
+	"github.com/curvato/steadycall/internal/sfu/spread"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -36,6 +38,9 @@ type ownedRoom struct {
 	roster   *room.Room
 	media    *section.Section
 	standbys *replication.Group
+	// sections is hub in section 0, which is the room itself. In a further section, hub is nil.
+	sections spread.Coordinator
+	hub      *spread.Hub
 	move     *move
 	// relocation is nil unless this node lacks the capacity for the room, or another region is nearer to its members.
 	relocation   *relocation
@@ -60,13 +65,19 @@ type ownedRoom struct {
 }
 
 func (n *Node) addRoom(key mediaplane.RoomKey) *ownedRoom {
+	name, index := schema.ParseSectionName(key.Name)
+	logger := n.logger.With("room", name, "epoch", key.Epoch)
+	if index != 0 {
+		logger = logger.With("section", index)
+	}
 	r := &ownedRoom{
-		node: n, key: key, logger: n.logger.With("room", key.Name, "epoch", key.Epoch),
+		node: n, key: key, logger: logger,
 		growthEndTime: n.loop.Now().Add(growthPeriod), occupiedTime: n.loop.Now(),
 	}
 	r.standbys = r.newStandbyGroup()
 	r.roster = n.rosters.NewRoom(key.Name, key.Epoch, r.logger, roomHost{r}, r.standbys)
 	r.media = section.New(n.sections, key, r.logger, r.roster, r.standbys)
+	r.startCoordinator()
 	r.timer = n.loop.RunAfter(roomTickInterval, r.runTick)
 	n.rooms.Put(key.Name, r)
 	return r
@@ -113,6 +124,7 @@ func (r *ownedRoom) installWriter(previous roster.Header, writer *roster.Writer)
 	}
 	r.announceClaim(previous.Owner)
 	r.roster.LoadRoster(previous)
+	r.sections.RunTick()
 }
 
 // reserveGrowth keeps capacity for a new room to reach expectedCount.
@@ -125,7 +137,7 @@ func (r *ownedRoom) reserveGrowth(expectedCount int, isHinted bool) {
 		r.node.growth.AddRoom(r.node.loop.Now())
 	}
 	r.updateCounts()
-	if isHinted && expectedCount > 0 {
+	if isHinted && expectedCount > 0 && r.hub != nil {
 		r.startReservationCheck()
 	}
 }
@@ -169,7 +181,7 @@ func (r *ownedRoom) runTick() {
 	now := r.node.loop.Now()
 	// On a grid, the replications of many rooms share a write and a wake-up.
 	r.timer.SetAt(now.Add(roomTickInterval - maintenanceInterval + 1).RoundUp(maintenanceInterval))
-	if now > r.growthEndTime || r.participantCount >= r.expectedCount {
+	if now > r.growthEndTime || r.participantCount >= r.expectedCount || r.hub != nil && r.hub.IsNeeded() {
 		r.expectedCount = 0
 	}
 	r.updateCounts()
@@ -177,7 +189,7 @@ func (r *ownedRoom) runTick() {
 	r.standbys.SendChanges()
 	r.media.RunTick()
 	r.roster.VerifyOwnership()
-	if !r.roster.IsEmpty() {
+	if !r.roster.IsEmpty() || r.sections.IsNeeded() {
 		r.occupiedTime = now
 	} else if now.Sub(r.occupiedTime) >= emptyTimeout {
 		r.expectedCount = 0
@@ -222,6 +234,7 @@ func (r *ownedRoom) close(owner roster.Grant, closeDelay time.Duration) {
 	r.timer.Stop()
 	r.roster.Close()
 	r.media.Close()
+	r.sections.Close()
 	r.archiveRoster()
 	r.standbys.Close(owner)
 	r.updateCounts()
@@ -259,10 +272,6 @@ func (r *ownedRoom) sendCommand(command mediaplane.Command) {
 // roomHost implements room.Host.
 type roomHost struct{ room *ownedRoom }
 
-func (h roomHost) AddMember(id protocol.MemberID, entry *room.Member) room.Media {
-	return h.room.media.AddMember(id, entry)
-}
-
 func (h roomHost) HandleUnreplicatedMember(id protocol.MemberID, isResuming bool) {
 	h.room.media.HandleUnreplicatedMember(id, isResuming)
 }
@@ -272,7 +281,5 @@ func (h roomHost) HandleCountChange() { h.room.updateCounts() }
 func (h roomHost) AdmitRoom(sizeHint int, refuse func(*protocol.Error)) bool {
 	return !h.room.reservation.needsAdmission || h.room.admitFirstJoin(sizeHint, refuse)
 }
-
-func (h roomHost) AdmitMember(identity string) *protocol.Error { return h.room.admitMember(identity) }
 
 func (h roomHost) IsDeferringJoins() bool { return h.room.move != nil || h.room.reservation.isPending }

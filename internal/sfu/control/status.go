@@ -3,6 +3,7 @@ package control
 import (
 	"slices"
 
+	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
@@ -45,8 +46,10 @@ type Status struct {
 
 // RoomStatus describes one room on a node.
 type RoomStatus struct {
-	Name  string
-	Epoch profile.Epoch
+	Name string
+	// Section is 0 except for a further section of a room that spans nodes.
+	Section int `json:",omitzero"`
+	Epoch   profile.Epoch
 	// OwnerAddress and StandbyAddress are cluster addresses. StandbyAddress is that of the first live standby, or empty.
 	OwnerAddress     string
 	StandbyAddress   string
@@ -68,6 +71,7 @@ type takeoverLog struct {
 }
 
 func (l *takeoverLog) addTakeover(takeover Takeover) {
+	takeover.Room, takeover.Section = schema.ParseSectionName(takeover.Room)
 	if takeover.IsPlanned {
 		l.handoverCount++
 	} else {
@@ -101,6 +105,7 @@ func (n *Node) GetStatus() Status {
 			Name: room.key.Name, Epoch: room.key.Epoch, OwnerAddress: n.self.Address, ParticipantCount: room.media.GetMemberCount(),
 			RosterVersion: room.roster.GetVersion(),
 		}
+		roomStatus.Name, roomStatus.Section = schema.ParseSectionName(room.key.Name)
 		if link := room.standbys.GetLiveLink(); link != nil {
 			roomStatus.StandbyAddress = link.Address
 		}
@@ -115,9 +120,10 @@ func (n *Node) GetStatus() Status {
 		status.OwnedRooms = append(status.OwnedRooms, roomStatus)
 	}
 	for _, standby := range n.standbyRooms.ListValues() {
+		name, index := schema.ParseSectionName(standby.key.Name)
 		status.StandbyRooms = append(status.StandbyRooms, RoomStatus{
-			Name: standby.key.Name, Epoch: standby.key.Epoch, OwnerAddress: standby.owner.Address, StandbyAddress: n.self.Address,
-			ParticipantCount: standby.replica.GetMemberCount(), ProtectedCount: standby.replica.GetReachableCount(),
+			Name: name, Section: index, Epoch: standby.key.Epoch, OwnerAddress: standby.owner.Address, StandbyAddress: n.self.Address,
+			ParticipantCount: standby.replica.CountLocalMembers(), ProtectedCount: standby.replica.GetReachableCount(),
 			RosterVersion: standby.replica.GetStatus().RosterVersion,
 		})
 	}

@@ -41,13 +41,17 @@ func (s *standbyRoom) promote(isPlanned bool) {
 	r.takeover.Time, r.takeover.IsDrain = now, isPlanned && status.IsDraining
 	if !isPlanned {
 		r.takeover.PreviousOwner, r.takeover.FailureTime = s.owner.Address, s.watch.peer.AnsweredTime
-		n.bursts.RecordTakeover(now, s.replica.GetMemberCount())
+		n.bursts.RecordTakeover(now, s.replica.CountLocalMembers())
 	}
 	r.media.Inherit(r.takeover, status.LastSerial)
 	for _, state := range s.replica.ListMembers() {
 		r.roster.InheritMember(state)
-		r.media.GetMember(state.Record.ID).Inherit(s.owner.Epoch)
+		if m := r.media.GetMember(state.Record.ID); m != nil {
+			m.Inherit(s.owner.Epoch)
+		}
 	}
+	r.sections.Inherit(status.Sections)
+	r.sections.RunTick()
 	n.handleSurge()
 	r.sendCommand(mediaplane.PromoteRoom{Room: s.key})
 	r.media.UpdateBeaconProof()

@@ -43,6 +43,7 @@ type Ledger struct {
 	appliedVersions map[protocol.MemberID]uint64
 	// isStoreOutdated means that a record or a leave has been deleted since the latest PrepareWrite.
 	isStoreOutdated bool
+	span            roster.Span
 }
 
 type holder struct {
@@ -58,7 +59,13 @@ type record struct {
 
 // New returns the Ledger of a room whose header has stored. holders are those of that header, without the writer.
 func New(committed Roster, stored roster.Exposure, holders []roster.Grant) *Ledger {
+	return NewWithSpan(committed, stored, holders, roster.Span{})
+}
+
+// NewWithSpan is New for a header that has span.
+func NewWithSpan(committed Roster, stored roster.Exposure, holders []roster.Grant, span roster.Span) *Ledger {
 	l := &Ledger{
+		span:      span,
 		committed: committed, acknowledgedVersion: stored.AcknowledgedVersion, unlistedVersion: stored.UnlistedVersion,
 		appliedVersions: map[protocol.MemberID]uint64{},
 	}
@@ -78,6 +85,9 @@ func New(committed Roster, stored roster.Exposure, holders []roster.Grant) *Ledg
 	l.HandleCommit()
 	return l
 }
+
+// SetSpan precedes the PrepareWrite of a transaction whose header has span.
+func (l *Ledger) SetSpan(span roster.Span) { l.span = span }
 
 // PrepareWrite returns the Exposure of the transaction that commits changes, and leaves holders beside the writer.
 // After that commit, the caller must send no roster to a holder that it has dropped.
@@ -111,7 +121,8 @@ func (l *Ledger) replaceHolders(grants []roster.Grant) {
 			continue
 		}
 		l.records = append(l.records, record{ExposureRecord: roster.ExposureRecord{
-			Grant: previous.grant, MinVersion: previous.version, MaxVersion: l.committed.GetVersion(),
+			Grant: previous.grant, MinVersion: previous.version,
+			MaxVersion: max(l.committed.GetVersion(), uint64(l.span.MaxMemberID)),
 		}})
 	}
 	for _, grant := range grants {
@@ -209,6 +220,10 @@ func (l *Ledger) deleteHarmlessRecords() {
 
 func (l *Ledger) hasSeveralMembers(exposed roster.ExposureRecord) bool {
 	memberCount := l.committed.CountMembersUpTo(exposed.MaxVersion)
+	if l.span.IsRelayed {
+		// The other sections count as one member.
+		memberCount++
+	}
 	if memberCount > 1 || exposed.MinVersion < l.unlistedVersion {
 		return true
 	}

@@ -40,6 +40,13 @@ func (l *Ledger) ListPending(restriction Restriction) []string {
 	return slices.Compact(identities)
 }
 
+// ListUnapplied returns the MemberIDs of restriction whose clients have not acknowledged it.
+func (l *Ledger) ListUnapplied(restriction Restriction) []protocol.MemberID {
+	return slices.DeleteFunc(slices.Clone(restriction.MemberIDs), func(id protocol.MemberID) bool {
+		return l.appliedVersions[id] >= restriction.Version
+	})
+}
+
 // iteratePending yields the identity of each member of restriction that some replica may have without it.
 func (l *Ledger) iteratePending(restriction Restriction) iter.Seq[string] {
 	if version := l.committed.GetVersion(); restriction.Version > version {
@@ -69,6 +76,8 @@ func (l *Ledger) isChangePending(id protocol.MemberID, version uint64) bool {
 }
 
 func (r Restriction) coversLeave(leave roster.UnacknowledgedLeave) bool {
-	return uint64(leave.MemberID) <= r.Version &&
-		(r.CoversEveryone || slices.Contains(r.Identities, leave.Identity) || slices.Contains(r.MemberIDs, leave.MemberID))
+	// In a section, a member's ID is not the version of its join.
+	hadJoined := min(uint64(leave.MemberID), leave.Version) <= r.Version
+	return hadJoined && (r.CoversEveryone || slices.Contains(r.Identities, leave.Identity)) ||
+		slices.Contains(r.MemberIDs, leave.MemberID)
 }

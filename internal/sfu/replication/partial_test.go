@@ -30,7 +30,7 @@ func TestSnapshotInPartsTakesEffectWithItsLastPart(t *testing.T) {
 			step.message.Members = append(step.message.Members, state)
 		}
 		replica.Apply(&step.message, 1)
-		version, count := replica.GetStatus().RosterVersion, replica.GetMemberCount()
+		version, count := replica.GetStatus().RosterVersion, replica.CountLocalMembers()
 		if version != step.expectedVersion || count != step.expectedCount {
 			t.Fatalf("step %d: version %d with %d members, expected %d with %d",
 				index, version, count, step.expectedVersion, step.expectedCount)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
@@ -24,6 +25,7 @@ type OwnerStatus struct {
 	IsSecond, IsFirstRetiring, IsDraining bool
 	ReservedCount                         int
 	Data                                  wire.DataStatus
+	Sections                              *wire.SectionDirectory
 	// HintLifetime counts from ReceiveTime.
 	HintLifetime time.Duration
 	ReceiveTime  eventloop.Time
@@ -56,8 +58,16 @@ func (r *Replica) GetMember(id protocol.MemberID) *wire.MemberState { return r.m
 // ListMembers returns the members in ID order.
 func (r *Replica) ListMembers() []*wire.MemberState { return r.members.ListValues() }
 
-// GetMemberCount returns the number of members.
-func (r *Replica) GetMemberCount() int { return r.members.GetCount() }
+// CountLocalMembers returns the number of members whose media a takeover would move to this node.
+func (r *Replica) CountLocalMembers() (count int) {
+	_, index := schema.ParseSectionName(r.key.Name)
+	for state := range r.members.IterateValues() {
+		if state.Record.Section == index {
+			count++
+		}
+	}
+	return count
+}
 
 // CanReach reports whether this node has a checked path to the member with id.
 func (r *Replica) CanReach(id protocol.MemberID) bool { return r.checkedPaths.Get(id) != nil }
@@ -82,7 +92,7 @@ func (r *Replica) Apply(message *wire.Replication, now eventloop.Time) {
 		Sequence: message.Sequence, RosterVersion: version, LastSerial: message.LastSerial,
 		OtherStandby: message.OtherStandby, IsSecond: message.IsSecond(), IsFirstRetiring: message.IsFirstRetiring,
 		IsDraining: message.IsDraining, ReservedCount: message.ReservedCount, Data: message.Data,
-		HintLifetime: message.HintLifetime, ReceiveTime: now,
+		Sections: message.Sections, HintLifetime: message.HintLifetime, ReceiveTime: now,
 	}
 	if message.IsSnapshot {
 		for id := range r.members.IterateKeys() {
@@ -128,7 +138,7 @@ func (r *Replica) markListed(id protocol.MemberID) {
 // removeUnlisted ends a snapshot. It removes the members that the owner, whose roster has ownerVersion, no longer has.
 func (r *Replica) removeUnlisted(ownerVersion uint64) {
 	for _, id := range r.unlistedIDs.TakeFirst(r.unlistedIDs.GetCount()) {
-		if uint64(id) <= ownerVersion {
+		if uint64(id) <= ownerVersion || ownerVersion == r.status.RosterVersion {
 			r.removeMember(id)
 		}
 	}

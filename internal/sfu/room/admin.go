@@ -172,10 +172,12 @@ func replyAbsence(request *wire.AdminRequest, reply func(wire.AdminReply)) func(
 // queryIdentityStats answers for the identity's committed member.
 func (r *Room) queryIdentityStats(request *wire.AdminRequest, reply func(wire.AdminReply)) {
 	sendReply := func() {
-		if m := r.members.Get(r.writer.Committed.FindIdentity(request.Identity)); m != nil {
+		if m := r.members.Get(r.writer.Committed.FindIdentity(request.Identity)); m == nil {
+			reply(wire.AdminReply{Error: request.NewAbsenceError()})
+		} else if m.isLocal() {
 			m.media.QueryStats(func(stats wire.MemberStats) { reply(wire.AdminReply{Stats: stats}) })
 		} else {
-			reply(wire.AdminReply{Error: request.NewAbsenceError()})
+			reply(wire.AdminReply{Section: m.state.Record.Section})
 		}
 	}
 	if r.writer.Committed.FindIdentity(request.Identity) != 0 {

@@ -67,21 +67,21 @@ func (r *Room) commitCancellation(identity, requestID string, done func(*protoco
 	r.holders.RunAfterReplicatedCommit(func() { done(nil) })
 }
 
-// admitJoin reports whether a new join may be staged. Otherwise it has refused a, or has asked its gateway.
-func (r *Room) admitJoin(a *attachment) bool {
+// admitJoin reports whether a new join may be staged. Otherwise it has refused or deferred a, or has asked its gateway.
+func (r *Room) admitJoin(a *attachment) (section int, isAdmitted bool) {
 	request := &a.Request.Member
 	if r.writer.IsJoinCancelled(request.Identity, request.RequestID) {
 		r.writer.RunAfterCommit(func() { a.Refuse(wire.NewCancelledError()) })
-		return false
+		return 0, false
 	}
 	if r.writer.IsTokenRevoked(request) {
 		message := "the identity was removed from the room, and needs a token whose \"iat\" claim is later than that"
 		r.writer.RunAfterCommit(func() { a.Refuse(&protocol.Error{Code: protocol.ErrorInvalidToken, Message: message}) })
-		return false
+		return 0, false
 	}
 	if refusal := r.service.config.GetGeneration().CheckToken(request.Token); refusal != nil {
 		a.Refuse(refusal)
-		return false
+		return 0, false
 	}
 	id := r.writer.Staged.FindIdentity(request.Identity)
 	replaced := r.members.Get(id)
@@ -93,7 +93,7 @@ func (r *Room) admitJoin(a *attachment) bool {
 			a.hasProbedStore = true
 			r.handleAttach(a)
 		})
-		return false
+		return 0, false
 	}
 	if id != 0 && id != a.replacedID {
 		replacement := wire.Replacement{MemberID: id}
@@ -101,13 +101,17 @@ func (r *Room) admitJoin(a *attachment) bool {
 			replacement.MemberAge = r.loop.Now().Sub(max(replaced.joinTime, r.takeoverTime))
 		}
 		a.SendReplacement(replacement)
-		return false
+		return 0, false
 	}
-	if refusal := r.host.AdmitMember(request.Identity); refusal != nil {
-		a.Refuse(refusal)
-		return false
+	switch admission := r.host.AdmitMember(a.Request); {
+	case admission.Refusal != nil:
+		a.Refuse(admission.Refusal)
+	case admission.IsDeferred:
+		r.deferred = append(r.deferred, func() { r.handleAttach(a) })
+	default:
+		return admission.Section, a.chargeUnits(request.Identity, wire.CostlyUnits)
 	}
-	return a.chargeUnits(request.Identity, wire.CostlyUnits)
+	return 0, false
 }
 
 // findJoin answers AdminFindJoin. Only a commit shows that no later owner has accepted the join.

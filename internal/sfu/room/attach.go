@@ -12,12 +12,16 @@ func (r *Room) handleAttach(a *attachment) {
 	if a.IsClosed() || a.isCancelled || a.member != nil {
 		return
 	}
+	if r.isFollower() {
+		r.attachToFollower(a)
+		return
+	}
 	request := &a.Request.Member
 	if member := r.members.Get(request.ID); member != nil && member.state.Record.RequestID == request.RequestID {
 		member.handleResume(a)
 		return
 	}
-	if r.writer == nil && request.ID != 0 {
+	if r.writer == nil && request.ID != 0 && request.Section == 0 {
 		// The member joined after the last replication that reached this node.
 		r.host.HandleUnreplicatedMember(request.ID, true)
 	}
@@ -44,10 +48,13 @@ func (r *Room) handleAttach(a *attachment) {
 		return
 	}
 	if id == 0 {
-		if !r.admitJoin(a) {
+		section, isAdmitted := r.admitJoin(a)
+		if !isAdmitted {
 			return
 		}
-		id, a.hasStagedJoin = r.writer.StageJoin(*request), true
+		record := *request
+		record.Section = section
+		id, a.hasStagedJoin = r.writer.StageJoin(record), true
 		r.host.HandleCountChange()
 		r.holders.CheckStandbys()
 	}
@@ -111,6 +118,11 @@ func (m *Member) bindAttachment(a *attachment) {
 		m.state.Attempt, m.state.GatewayAddress = request.Attempt, a.GetGatewayAddress()
 		m.MarkChanged(true)
 	}
+	if r.isFollower() {
+		a.SendAttached(wire.Attached{Joined: m.newJoined()})
+		m.media.HandleAttach(request)
+		return
+	}
 	m.startData()
 	if request.Member.ID == 0 {
 		m.sendSnapshot()
@@ -134,6 +146,7 @@ func (m *Member) newJoined() protocol.Joined {
 // sendJoined sends joined, with snapshot as its members unless that is nil.
 func (a *attachment) sendJoined(joined protocol.Joined, snapshot *wire.Snapshot) {
 	state, attached := &a.member.state, wire.Attached{Joined: joined, Snapshot: snapshot}
+	attached.Section = state.Record.Section
 	// That saves a message for each join, and for each member of a room that has been taken over.
 	attached.IsAppliedOptional = !joined.IsProvisional && state.Record.MuteVersions == protocol.SourceVersions{} &&
 		!a.member.mayHaveEarlierToken(a.Request.Attempt)

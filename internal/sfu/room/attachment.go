@@ -1,6 +1,8 @@
 package room
 
 import (
+	"slices"
+
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/sfu/gatewaylink"
 	"github.com/curvato/steadycall/protocol"
@@ -49,9 +51,10 @@ func listConnections(members []*Member) []*gatewaylink.Connection {
 	return connections
 }
 
-// Broadcast sends message to every attached member that may receive it.
+// Broadcast sends message to every attached member whose media this node forwards, and that may receive it.
 func (r *Room) Broadcast(message protocol.ServerMessage) {
-	gatewaylink.Broadcast(listConnections(r.members.ListValues()), message, wire.Cursor{})
+	members := slices.DeleteFunc(r.members.ListValues(), func(m *Member) bool { return !m.isLocal() })
+	gatewaylink.Broadcast(listConnections(members), message, wire.Cursor{})
 }
 
 // AddConnection opens the connection of a join or resume on link, which must not be broken.

@@ -92,7 +92,7 @@ func (m *Member) clearMaxRosterVersion() {
 // hasOtherHistory reports whether a client at rosterVersion has seen changes that the loaded roster lacks.
 func (m *Member) hasOtherHistory(rosterVersion uint64) bool {
 	r := m.room
-	return r.writer != nil &&
+	return r.writer != nil && !r.isFollower() &&
 		(rosterVersion > cmp.Or(m.state.MaxRosterVersion, r.rosterVersion) ||
 			r.writer.GetHeader().LostVersions.ContainsExclusive(rosterVersion))
 }
@@ -100,7 +100,7 @@ func (m *Member) hasOtherHistory(rosterVersion uint64) bool {
 // sendMissingChanges sends the committed changes after the attachment's version, at once or in its turn.
 func (m *Member) sendMissingChanges() {
 	a, r := m.attachment, m.room
-	if a != nil && r.writer != nil && !m.sendSnapshotIfBehind() && a.rosterVersion < r.rosterVersion && !a.awaitsReplay {
+	if a != nil && r.writer != nil && !r.isFollower() && !m.sendSnapshotIfBehind() && a.rosterVersion < r.rosterVersion && !a.awaitsReplay {
 		r.service.replays.enqueue(a)
 	}
 }

@@ -23,7 +23,7 @@ func (m *Member) startData() {
 func (a *attachment) startReading() {
 	r, log, index := a.room, a.room.data.log, a.Request.Cursor.DataIndex
 	id := a.member.state.Record.ID
-	if !a.member.state.Record.Rights.HasAny() {
+	if !a.member.state.Record.Rights.HasAny() || r.isFollower() {
 		return
 	}
 	if log.IsKnownIndex(index) {

@@ -10,7 +10,7 @@ import (
 
 // Media is the media side of one member: its sessions, and the standbys that can reach its client.
 type Media interface {
-	// Update applies the member's present rights, publishing and subscription.
+	// Update applies the member's present rights, publishing, subscription and void tokens.
 	Update()
 	// End ends the member's session, and Remove also forgets the member.
 	End()
@@ -54,14 +54,18 @@ type Member struct {
 	// joinTime is when this node learned of the member from the store, or 0 after a takeover.
 	joinTime eventloop.Time
 	// isTimeoutPending means that its timeout waits for a write to show that the store is reachable.
-	isTimeoutPending bool
+	isTimeoutPending   bool
+	hasJoinedThisOwner bool
 }
 
-// addMember adds the member with id, whose state the caller sets.
-func (r *Room) addMember(id protocol.MemberID) *Member {
+// addMember adds the member with record, whose state the caller sets.
+func (r *Room) addMember(record *roster.Record) *Member {
 	m := &Member{room: r, presenceTime: r.service.config.GetRunningTime()}
-	m.media = r.host.AddMember(id, m)
-	r.members.Put(id, m)
+	m.media = r.host.AddMember(record, m)
+	r.members.Put(record.ID, m)
+	if record.Section == r.sectionIndex {
+		r.localCount++
+	}
 	return m
 }
 
@@ -76,7 +80,7 @@ func (r *Room) visitMembers(visit func(*Member)) {
 
 // InheritMember adds a member from the replica of a room that has been taken over.
 func (r *Room) InheritMember(state *wire.MemberState) {
-	m := r.addMember(state.Record.ID)
+	m := r.addMember(&state.Record)
 	m.state, m.presenceTime = *state, m.presenceTime.Add(-state.AbsenceDuration)
 }
 
@@ -92,18 +96,26 @@ func (m *Member) GetConnection() *gatewaylink.Connection {
 }
 
 // HasJoinedThisOwner reports whether this node has committed the member's join.
-func (m *Member) HasJoinedThisOwner() bool {
-	return m.joinTime != 0 && uint64(m.state.Record.ID) > m.room.loadedVersion
-}
+func (m *Member) HasJoinedThisOwner() bool { return m.hasJoinedThisOwner }
 
 // putMember adds a committed member, or applies its new record.
 func (r *Room) putMember(record *roster.Record) {
 	m := r.members.Get(record.ID)
+	if m != nil && m.state.Record.Section != record.Section {
+		// The store has lost the replica's member, and has issued its ID again.
+		m.forget()
+		if m.attachment != nil {
+			m.attachment.Refuse(wire.NewSupersededError())
+		}
+		m = nil
+	}
 	if m == nil {
-		m = r.addMember(record.ID)
-		m.joinTime = r.loop.Now()
-		if uint64(record.ID) <= r.loadedVersion {
+		m = r.addMember(record)
+		m.joinTime, m.hasJoinedThisOwner = r.loop.Now(), r.writer != nil
+		if !m.hasJoinedThisOwner {
 			m.state.MaxRosterVersion = r.loadedVersion
+		}
+		if !m.hasJoinedThisOwner && record.Section == r.sectionIndex {
 			r.host.HandleUnreplicatedMember(record.ID, false)
 		}
 		m.state.Attempt = record.JoinAttempt
@@ -115,13 +127,23 @@ func (r *Room) putMember(record *roster.Record) {
 	m.media.Update()
 }
 
+func (m *Member) forget() {
+	m.media.Remove()
+	m.room.members.Delete(m.state.Record.ID)
+	if m.isLocal() {
+		m.room.localCount--
+	}
+	m.MarkChanged(true)
+}
+
 // remove ends the membership after its leave has committed.
 func (m *Member) remove() {
-	r, id := m.room, m.state.Record.ID
-	m.media.Remove()
-	r.members.Delete(id)
-	m.MarkChanged(true)
-	if m.attachment == nil {
+	r := m.room
+	if m.forget(); m.attachment == nil {
+		return
+	}
+	if r.isFollower() {
+		m.unbindAttachment()
 		return
 	}
 	if err := r.newLeftError(&m.state.Record); err.LeaveReason == protocol.LeaveRequested && m.state.IsLeaving {
@@ -163,6 +185,8 @@ func (m *Member) handleRequest(message *protocol.ClientMessage) {
 	case m.media.HandleRequest(message):
 	case message.Subscribe != nil:
 		m.handleSubscription(*message.Subscribe)
+	case r.isFollower():
+		m.handleFollowerRequest(message)
 	case message.Update != nil:
 		m.handleUpdate(*message.Update)
 	case message.Leave != nil:

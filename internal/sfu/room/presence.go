@@ -17,7 +17,7 @@ func (m *Member) checkPresence() {
 	r := m.room
 	isOverdue := m.updateAbsence()
 	switch {
-	case r.writer == nil:
+	case r.writer == nil || r.isFollower():
 	case m.state.IsLeaving && m.attachment == nil:
 		// The request may have reached an earlier owner, and no client is left to repeat it.
 		m.runAfterOwnData(m.stageRequestedLeave)

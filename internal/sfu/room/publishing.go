@@ -16,14 +16,10 @@ func (m *Member) handleUpdate(update protocol.Update) {
 		return
 	}
 	isEstimated := update.RequestVersions == nil
-	if update.Sequence > m.state.GetEffectiveRecord().UpdateSequence {
-		if isEstimated {
-			update.RequestVersions = m.estimateRequestVersions(update)
-		}
-		m.state.LatestUpdate = update
-		m.MarkChanged(true)
-		m.media.Update()
+	if isEstimated {
+		update.RequestVersions = m.estimateRequestVersions(update)
 	}
+	m.applyUpdate(update)
 	r, latest := m.room, m.state.LatestUpdate
 	stage := func() {
 		staged := r.writer.Staged.GetMember(m.state.Record.ID)
@@ -41,6 +37,15 @@ func (m *Member) handleUpdate(update protocol.Update) {
 		})
 	}
 	r.runAfterLoad(func() { m.stageWhenDue(stage) })
+}
+
+// applyUpdate lets the member's media follow update, which has RequestVersions, before its commit.
+func (m *Member) applyUpdate(update protocol.Update) {
+	if update.Sequence > m.state.GetEffectiveRecord().UpdateSequence {
+		m.state.LatestUpdate = update
+		m.MarkChanged(true)
+		m.media.Update()
+	}
 }
 
 // estimateRequestVersions dates the requests in an update that has no RequestVersions. While the client may

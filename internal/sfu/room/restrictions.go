@@ -1,6 +1,7 @@
 package room
 
 import (
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
@@ -23,6 +24,7 @@ type roomEnforcement struct {
 // restrictionRequest is a request of the server API that waits for its commit, and then for its enforcement.
 type restrictionRequest struct {
 	enforcement.Restriction
+	id       uint64
 	reply    func(wire.AdminReply)
 	isStored bool
 	// expiryTime is when its gateway has stopped waiting, and progressTime when it is next told what is pending.
@@ -32,9 +34,12 @@ type restrictionRequest struct {
 // loadEnforcement continues the exposure records of the claimed header.
 func (r *Room) loadEnforcement() {
 	header := r.writer.GetHeader()
-	ledger := enforcement.New(r.writer.Committed, header.Exposure, header.ListStandbys())
+	ledger := enforcement.NewWithSpan(r.writer.Committed, header.Exposure, header.ListStandbys(), header.Span)
 	r.enforcement = roomEnforcement{ledger: ledger, timer: r.loop.NewTimer(r.AdvanceEnforcement)}
-	r.writer.BuildExposure = ledger.PrepareWrite
+	r.writer.BuildExposure = func(standbys []roster.Grant, changes []roster.Change) roster.Exposure {
+		ledger.SetSpan(r.writer.GetStagedSpan())
+		return ledger.PrepareWrite(standbys, changes)
+	}
 	r.writer.HandleWrite = func() {
 		ledger.HandleCommit()
 		r.scheduleEnforcement()
@@ -44,9 +49,11 @@ func (r *Room) loadEnforcement() {
 
 // enforceRestriction tells reply when the staged restriction is stored, and when it is enforced.
 // It does neither if the room closes first. The gateway then repeats the request to the next owner.
-func (r *Room) enforceRestriction(restriction enforcement.Restriction, reply func(wire.AdminReply)) {
+func (r *Room) enforceRestriction(restriction enforcement.Restriction, reply func(wire.AdminReply)) *restrictionRequest {
 	expiryTime := r.loop.Now().Add(wire.AdminTimeout)
 	request := &restrictionRequest{Restriction: restriction, reply: reply, expiryTime: expiryTime}
+	r.service.restrictionCount++
+	request.id = r.getGrant().Incarnation + r.service.restrictionCount
 	r.enforcement.requests = append(r.enforcement.requests, request)
 	// The write also proves that no later owner has the members, and drops the silent standbys.
 	r.writer.StageHeader()
@@ -61,6 +68,7 @@ func (r *Room) enforceRestriction(restriction enforcement.Restriction, reply fun
 		r.holders.RequestVersionAcks(restriction.Version)
 		r.scheduleEnforcement()
 	})
+	return request
 }
 
 // scheduleEnforcement lets the acknowledgements of one loop iteration share an evaluation.
@@ -101,16 +109,24 @@ func (r *Room) AdvanceEnforcement() {
 
 // answerRequest sends the reply that is due to request, if any, and reports whether that is its last.
 func (r *Room) answerRequest(request *restrictionRequest) (isAnswered bool) {
+	if !request.isStored {
+		return false
+	}
 	ledger, now := r.enforcement.ledger, r.loop.Now()
+	sections := r.host.CheckSections(wire.SectionRestriction{
+		ID: request.id, MemberIDs: ledger.ListUnapplied(request.Restriction),
+		Identities: request.Identities, CoversEveryone: request.CoversEveryone,
+	}, request.MemberIDs)
 	switch {
-	case !request.isStored:
 	// The appointment of standbys that are to keep a copy of the restriction is awaited too.
-	case !r.holders.IsAppointing() && ledger.IsEnforced(request.Restriction):
+	case sections.IsEnforced && !r.holders.IsAppointing() && ledger.IsEnforced(request.Restriction):
 		request.reply(wire.AdminReply{Enforcement: &wire.Enforcement{IsEnforced: true}})
 		return true
 	case now >= request.progressTime:
 		request.progressTime = now.Add(progressInterval)
-		request.reply(wire.AdminReply{Enforcement: &wire.Enforcement{Pending: ledger.ListPending(request.Restriction)}})
+		pending := slices.Concat(ledger.ListPending(request.Restriction), sections.Pending)
+		slices.Sort(pending)
+		request.reply(wire.AdminReply{Enforcement: &wire.Enforcement{Pending: slices.Compact(pending)}})
 	}
 	return false
 }
@@ -143,9 +159,19 @@ func (r *Room) recordMemberAck(applied *wire.Applied) {
 			ledger.HandleMemberAck(id, applied.RosterVersion)
 		}
 	} else if applied.HasLeft {
-		if leave := committed.FindLeave(id); leave == nil || leave.Record.RequestID == applied.RequestID {
+		if leave := committed.FindLeave(id); leave == nil {
 			ledger.HandleLeaveAck(id)
+		} else if leave.Record.RequestID == applied.RequestID {
+			r.recordLeaveAck(&leave.Record)
 		}
 	}
 	r.scheduleEnforcement()
+}
+
+// recordLeaveAck takes a former member whose client has requested or acknowledged its leave.
+func (r *Room) recordLeaveAck(record *roster.Record) {
+	r.enforcement.ledger.HandleLeaveAck(record.ID)
+	if record.Section != r.sectionIndex {
+		r.host.HandleLeaveAck(record)
+	}
 }

@@ -236,6 +236,9 @@ func (r *Room) voidEarlierTokens(applied *wire.Applied) {
 	}
 	m.state.MinTokenAttempt = applied.TokenAttempt
 	m.MarkChanged(true)
+	if !m.isLocal() {
+		m.media.Update()
+	}
 	r.runAfterLoad(func() {
 		if r.members.Get(applied.MemberID) == m {
 			r.writer.StageAttempts(roster.Attempts{MemberID: applied.MemberID, MinToken: applied.TokenAttempt})

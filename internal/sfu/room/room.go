@@ -13,11 +13,14 @@
 package room
 
 import (
+	"iter"
 	"log/slog"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/media/profile"
@@ -33,8 +36,8 @@ const verifyInterval = 3 * time.Second
 
 // Host is the node's side of a Room, which has its capacity and its members' media.
 type Host interface {
-	// AddMember returns the media side of a new member, whose state is set after the call.
-	AddMember(id protocol.MemberID, member *Member) Media
+	// AddMember returns the media side of a new member with record, whose state is set after the call.
+	AddMember(record *roster.Record, member *Member) Media
 	// HandleUnreplicatedMember takes a member that an earlier owner has admitted without this node's knowledge.
 	// isResuming means that only its resume says so, and not yet the store.
 	HandleUnreplicatedMember(id protocol.MemberID, isResuming bool)
@@ -42,10 +45,24 @@ type Host interface {
 	HandleCountChange()
 	// AdmitRoom precedes each new join. If the node has no capacity for the room, it calls refuse later.
 	AdmitRoom(sizeHint int, refuse func(*protocol.Error)) (isAdmitted bool)
-	// AdmitMember returns nil if there is capacity for a member with identity.
-	AdmitMember(identity string) *protocol.Error
+	// AdmitMember decides on a new join.
+	AdmitMember(request *wire.Attach) Admission
 	// IsDeferringJoins reports whether joins must wait for Room.RunDeferred.
 	IsDeferringJoins() bool
+	// CheckSections returns the state of a stored restriction in the room's further sections. Room.AdvanceEnforcement
+	// repeats the call until it has answered the request.
+	// memberIDs also has the members whose clients have acknowledged it.
+	CheckSections(restriction wire.SectionRestriction, memberIDs []protocol.MemberID) wire.Enforcement
+	// HandleLeaveAck takes a former member of a further section, whose client has requested or acknowledged its leave.
+	HandleLeaveAck(record *roster.Record)
+}
+
+// Admission is the decision on a join.
+type Admission struct {
+	// Section gets the member, unless the join is refused or must wait for Room.RunDeferred.
+	Section    int
+	Refusal    *protocol.Error
+	IsDeferred bool
 }
 
 // Holders are the other nodes that have the room's state. replication.Group documents the methods.
@@ -75,27 +92,33 @@ type Room struct {
 	logger  *slog.Logger
 	name    string
 	epoch   profile.Epoch
-	host    Host
-	holders Holders
+	// sectionIndex is 0 except in a follower.
+	sectionIndex int
+	host         Host
+	holders      Holders
 	// writer is nil from a takeover until its claim commits. Meanwhile members
 	// and rosterVersion are those that were replicated, and roster requests wait in deferred.
 	writer   *roster.Writer
 	deferred []func()
 	// backlog holds those that RunDeferred has released, until their step.
-	backlog       []func()
-	members       sorted.Map[protocol.MemberID, *Member]
+	backlog []func()
+	members sorted.Map[protocol.MemberID, *Member]
+	// localCount counts the members whose media this node forwards.
+	localCount    int
 	rosterVersion uint64
 	// loadedVersion is the roster version at this node's claim.
 	loadedVersion uint64
 	// endVersion is that of the last leave of the latest end of a room above maxAnnouncedEndSize, or 0.
 	endVersion uint64
 
-	attachments   map[*attachment]struct{}
-	data          roomData
-	outbox        outbox.Outbox
-	enforcement   roomEnforcement
-	encodedRoster encodedRoster
-	resumes       roomResumes
+	attachments map[*attachment]struct{}
+	// unboundAttachments wait for their members, in a follower.
+	unboundAttachments []*attachment
+	data               roomData
+	outbox             outbox.Outbox
+	enforcement        roomEnforcement
+	encodedRoster      encodedRoster
+	resumes            roomResumes
 	// rateLimiters holds, by identity, the buckets that are not full.
 	rateLimiters map[string]wire.RateLimiter
 	// pacedMembers holds the members whose update waits for its turn.
@@ -109,8 +132,10 @@ type Room struct {
 
 // NewRoom returns a Room without members or a writer.
 func (s *Service) NewRoom(name string, epoch profile.Epoch, logger *slog.Logger, host Host, holders Holders) *Room {
+	_, sectionIndex := schema.ParseSectionName(name)
 	return &Room{
-		service: s, loop: s.config.Loop, logger: logger, name: name, epoch: epoch, host: host, holders: holders,
+		sectionIndex: sectionIndex,
+		service:      s, loop: s.config.Loop, logger: logger, name: name, epoch: epoch, host: host, holders: holders,
 		attachments: map[*attachment]struct{}{}, rateLimiters: map[string]wire.RateLimiter{},
 		attachedTime: s.config.Loop.Now(),
 	}
@@ -133,17 +158,32 @@ func (r *Room) GetOutbox() *outbox.Outbox { return &r.outbox }
 // GetVersion returns the latest committed roster version that this node knows.
 func (r *Room) GetVersion() uint64 { return r.rosterVersion }
 
-// GetParticipantCount returns the number of members after the staged changes.
+// GetParticipantCount returns the number of members on this node after the staged changes.
 func (r *Room) GetParticipantCount() int {
 	if r.writer != nil {
-		return r.writer.Staged.GetMemberCount()
+		return r.writer.Staged.GetSectionSize(r.sectionIndex)
 	}
-	return r.members.GetCount()
+	return r.localCount
 }
 
-// IsEmpty reports whether the loaded roster has neither a member nor a staged change.
+// GetMemberCount returns the number of members on any node.
+func (r *Room) GetMemberCount() int { return r.members.GetCount() }
+
+// IterateStates yields the replicated state of each member, in ID order.
+func (r *Room) IterateStates() iter.Seq[*wire.MemberState] {
+	return func(yield func(*wire.MemberState) bool) {
+		for m := range r.members.IterateValues() {
+			if !yield(&m.state) {
+				return
+			}
+		}
+	}
+}
+
+// IsEmpty reports whether the loaded roster has no member, no staged change and no further section.
 func (r *Room) IsEmpty() bool {
-	return r.writer != nil && r.members.GetCount() == 0 && r.writer.Staged.GetVersion() == r.rosterVersion
+	return r.writer != nil && r.members.GetCount() == 0 && r.writer.Staged.GetVersion() == r.rosterVersion &&
+		len(r.writer.GetStagedSpan().Indexes) == 0
 }
 
 // HasStateToKeep reports whether the room has state that must outlast this node and the store.
@@ -163,6 +203,7 @@ func (r *Room) RunTick() {
 	r.visitMembers((*Member).runTick)
 	r.encodedRoster = encodedRoster{}
 	r.dropClosedResumes()
+	r.unboundAttachments = slices.DeleteFunc(r.unboundAttachments, (*attachment).IsClosed)
 	r.service.resumeQueue.enqueue(r)
 }
 

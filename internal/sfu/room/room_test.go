@@ -66,10 +66,15 @@ type testOwner struct {
 func (o *testOwner) HandleUnreplicatedMember(protocol.MemberID, bool) {}
 func (o *testOwner) HandleCountChange()                               {}
 func (o *testOwner) AdmitRoom(int, func(*protocol.Error)) bool        { return true }
-func (o *testOwner) AdmitMember(string) *protocol.Error               { return nil }
+func (o *testOwner) AdmitMember(*wire.Attach) room.Admission          { return room.Admission{} }
+func (o *testOwner) HandleLeaveAck(*roster.Record)                    {}
 func (o *testOwner) IsDeferringJoins() bool                           { return false }
 
-func (o *testOwner) AddMember(_ protocol.MemberID, member *room.Member) room.Media {
+func (o *testOwner) CheckSections(wire.SectionRestriction, []protocol.MemberID) wire.Enforcement {
+	return wire.Enforcement{IsEnforced: true}
+}
+
+func (o *testOwner) AddMember(_ *roster.Record, member *room.Member) room.Media {
 	o.member = member
 	return absentMedia{}
 }

@@ -32,10 +32,14 @@ func (r *Room) SetWriter(writer *roster.Writer) {
 	config := &r.service.config
 	writer.Clock, writer.HandleCommit = config.Clock, r.handleCommit
 	r.writer, r.rosterVersion = writer, r.loadedVersion
+	postEvent := config.PostEvent
+	if r.isFollower() {
+		postEvent = nil
+	}
 	r.outbox.Open(outbox.Config{
 		Loop: r.loop, Logger: r.logger, Room: r.name, GetRunningTime: config.GetRunningTime,
 		GetGeneration: func() string { return config.GetGeneration().ID },
-		PostEvent:     config.PostEvent, Counters: &r.service.eventCounters,
+		PostEvent:     postEvent, Counters: &r.service.eventCounters,
 	}, writer)
 	r.loadEnforcement()
 }
@@ -52,6 +56,7 @@ func (r *Room) LoadRoster(previous roster.Header) {
 	}
 	r.host.HandleCountChange()
 	r.continueResumes()
+	r.bindWaitingAttachments()
 	r.RunDeferred()
 	r.holders.CheckStandbys()
 }
@@ -96,6 +101,26 @@ func (r *Room) runBacklog() {
 func (r *Room) handleCommit(changes []roster.Change) {
 	r.rosterVersion = changes[len(changes)-1].Version
 	r.outbox.AddChanges(changes)
+	if !r.isFollower() {
+		r.broadcastChanges(changes)
+	}
+	for index := range changes {
+		if change := &changes[index]; change.Kind == protocol.ChangeLeave {
+			m := r.members.Get(change.Record.ID)
+			if m.state.IsLeaving {
+				// Its client has requested a leave, which another one has overtaken.
+				r.recordLeaveAck(&change.Record)
+			}
+			m.remove()
+		} else {
+			r.putMember(&change.Record)
+		}
+	}
+	r.host.HandleCountChange()
+	r.bindWaitingAttachments()
+}
+
+func (r *Room) broadcastChanges(changes []roster.Change) {
 	members := r.members.ListValues()
 	if changes[0].Version <= r.endVersion {
 		// Telling each ended member of the others' leaves would take quadratic time. Each is told of its own.
@@ -104,17 +129,4 @@ func (r *Room) handleCommit(changes []roster.Change) {
 	message := protocol.ServerMessage{Roster: &protocol.RosterChanges{Changes: roster.ToProtocol(changes)}}
 	members = slices.DeleteFunc(members, func(m *Member) bool { return m.attachment != nil && m.attachment.awaitsReplay })
 	gatewaylink.Broadcast(listConnections(members), message, wire.Cursor{RosterVersion: r.rosterVersion})
-	for index := range changes {
-		if change := &changes[index]; change.Kind == protocol.ChangeLeave {
-			m := r.members.Get(change.Record.ID)
-			if m.state.IsLeaving {
-				// Its client has requested a leave, which another one has overtaken.
-				r.enforcement.ledger.HandleLeaveAck(change.Record.ID)
-			}
-			m.remove()
-		} else {
-			r.putMember(&change.Record)
-		}
-	}
-	r.host.HandleCountChange()
 }

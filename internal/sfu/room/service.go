@@ -42,13 +42,13 @@ type Config struct {
 
 // Service is what a node's rooms share: the pacing of resumes and replays, and the budget for data messages.
 type Service struct {
-	config        Config
-	startTime     eventloop.Time
-	resumeQueue   resumeQueue
-	replays       *replayQueue
-	data          *nodeData
-	snapshotCount uint64
-	eventCounters outbox.Counters
+	config                          Config
+	startTime                       eventloop.Time
+	resumeQueue                     resumeQueue
+	replays                         *replayQueue
+	data                            *nodeData
+	snapshotCount, restrictionCount uint64
+	eventCounters                   outbox.Counters
 }
 
 // NewService returns a Service without rooms.

@@ -72,7 +72,7 @@ func (s *Section) UpdateBeaconProof() {
 	if !s.mayBeClaimedElsewhere() {
 		state.rosterTerm.Extend(proofTime, beacon.MaxProofGap)
 	}
-	if !s.hasMember(func(m *Member) bool { return m.state.Session.HasBeacon }) {
+	if !s.isSpanning && !s.hasMember(func(m *Member) bool { return m.state.Session.HasBeacon }) {
 		return
 	}
 	for m := range s.members.IterateValues() {
@@ -123,9 +123,7 @@ func (s *Section) sendBeaconProof() {
 	}
 	proof.Senders = slices.Grow(proof.Senders, state.senderCount)
 	for m := range s.members.IterateValues() {
-		publishing := m.state.GetEffectiveRecord().Publishing
-		if publishing != (protocol.Publishing{}) && m.state.Record.Rights.CanPublish &&
-			(m.isMediaExpected() || m.isReturnAwaited()) {
+		if publishing := m.getExpectedSources(); publishing != (protocol.Publishing{}) {
 			sender := beacon.Sender{
 				MemberID: m.state.Record.ID, Publishing: publishing, IsInherited: !m.entry.HasJoinedThisOwner(),
 				HasOwnOutage: m.hasOwnOutage(),
@@ -153,6 +151,15 @@ func (s *Section) sendBeaconProof() {
 		})
 	}
 	s.service.Workers.SendCommand(mediaplane.SetProof{Room: s.key, Proof: proof})
+}
+
+// getExpectedSources returns the sources for whose silence a proof must account.
+func (m *Member) getExpectedSources() protocol.Publishing {
+	publishing := m.state.GetEffectiveRecord().Publishing
+	if publishing == (protocol.Publishing{}) || !m.state.Record.Rights.CanPublish || !m.isMediaExpected() && !m.isReturnAwaited() {
+		return protocol.Publishing{}
+	}
+	return publishing
 }
 
 // ExtendClusterTerm starts the term of a recovered room, which must precede the offers of its new sessions.

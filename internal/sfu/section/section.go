@@ -59,6 +59,8 @@ type Section struct {
 	beaconProof beaconProof
 	// sizeSuspicionTime is the start of the latest suspicion of a size limit that concerned the section.
 	sizeSuspicionTime eventloop.Time
+	// isSpanning means that other sections rely on its proofs.
+	isSpanning bool
 	// isReclaiming means that ReclaimClients awaits its write.
 	isReclaiming, isClosed bool
 }
@@ -106,14 +108,6 @@ func (s *Section) GetMember(id protocol.MemberID) *Member { return s.members.Get
 
 // GetMemberCount returns the number of members.
 func (s *Section) GetMemberCount() int { return s.members.GetCount() }
-
-// GetState returns the replicated state of the member with id, or nil.
-func (s *Section) GetState(id protocol.MemberID) *wire.MemberState {
-	if m := s.members.Get(id); m != nil {
-		return m.state
-	}
-	return nil
-}
 
 // IterateStates yields the replicated state of each member, in ID order.
 func (s *Section) IterateStates() iter.Seq[*wire.MemberState] {

@@ -1,4 +1,4 @@
-// Package section is the media side of the members of a room that one node forwards. Today a room has one section.
+// Package section is the media side of the members of a room that one node forwards.
 // It decides when a session starts or is replaced, and tells the clients who speaks and what a silence means.
 //
 // It sees the roster only as [Roster] and [Entry], and never changes who is a member. Its standbys are its own.

@@ -16,6 +16,7 @@ const (
 	clientStreamIndex
 	requestStreamIndex
 	cpuStreamIndex
+	sectionStreamIndex
 )
 
 // addKey inserts a key and its value into a YAML mapping.

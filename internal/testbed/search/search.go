@@ -43,6 +43,8 @@ type Options struct {
 	IsExtended bool
 	// HasRequests adds mutes, removals, ends, data messages, resumes and further partitions.
 	HasRequests bool
+	// IsSpread divides every room into sections of one or two members.
+	IsSpread bool
 	// HasLimitedCPU gives the nodes so little CPU that joins and takeovers put their loops behind.
 	HasLimitedCPU bool
 }

@@ -81,25 +81,46 @@ func checkRoomState(run *checker.Run, room *scenario.Room, owners, standbys []co
 			absentCount++
 		}
 	}
-	expectedProtectedCount := expectedCount
-	if expectedStandbyCount == 0 {
-		expectedProtectedCount = 0
-	}
 	switch {
 	case len(final.Members) != expectedCount+absentCount:
 		return fmt.Errorf("room %s has %d committed members, expected %d", room.Name, len(final.Members), expectedCount)
 	case expectedCount == 0:
 		return nil
-	case len(owners) != 1 || len(standbys) != expectedStandbyCount:
-		return fmt.Errorf("room %s has %d owners and %d standbys, expected 1 and %d", room.Name, len(owners), len(standbys), expectedStandbyCount)
-	case owners[0].ParticipantCount != len(final.Members) || owners[0].ProtectedCount != expectedProtectedCount:
-		return fmt.Errorf("owner of room %s has %d members, %d of them protected, expected %d",
-			room.Name, owners[0].ParticipantCount, owners[0].ProtectedCount, expectedProtectedCount)
 	}
-	for _, standby := range standbys {
-		if standby.ProtectedCount != expectedCount {
-			return fmt.Errorf("standby %s of room %s reaches %d members, expected %d", standby.StandbyAddress, room.Name, standby.ProtectedCount, expectedCount)
+	return checkSections(room.Name, owners, standbys, len(final.Members), expectedCount, expectedStandbyCount)
+}
+
+// checkSections checks the holders of a room with memberCount members, of which presentCount have clients.
+func checkSections(name string, owners, standbys []control.RoomStatus, memberCount, presentCount, expectedStandbyCount int) error {
+	participantCount, protectedCount, lastIndex := 0, 0, 0
+	for _, holder := range slices.Concat(owners, standbys) {
+		lastIndex = max(lastIndex, holder.Section)
+	}
+	for index := range lastIndex + 1 {
+		isOther := func(holder control.RoomStatus) bool { return holder.Section != index }
+		ownOwners, ownStandbys := slices.DeleteFunc(slices.Clone(owners), isOther), slices.DeleteFunc(slices.Clone(standbys), isOther)
+		if index > 0 && !slices.ContainsFunc(ownOwners, func(owner control.RoomStatus) bool { return owner.ParticipantCount > 0 }) {
+			continue
 		}
+		if len(ownOwners) != 1 || len(ownStandbys) != expectedStandbyCount {
+			return fmt.Errorf("section %d of room %s has %d owners and %d standbys, expected 1 and %d",
+				index, name, len(ownOwners), len(ownStandbys), expectedStandbyCount)
+		}
+		owner := ownOwners[0]
+		participantCount, protectedCount = participantCount+owner.ParticipantCount, protectedCount+owner.ProtectedCount
+		for _, standby := range ownStandbys {
+			if standby.ProtectedCount != owner.ProtectedCount {
+				return fmt.Errorf("standby %s of section %d of room %s reaches %d members, expected %d",
+					standby.StandbyAddress, index, name, standby.ProtectedCount, owner.ProtectedCount)
+			}
+		}
+	}
+	if expectedStandbyCount == 0 {
+		presentCount = 0
+	}
+	if participantCount != memberCount || protectedCount != presentCount {
+		return fmt.Errorf("the owners of room %s have %d members, %d of them protected, expected %d and %d",
+			name, participantCount, protectedCount, memberCount, presentCount)
 	}
 	return nil
 }

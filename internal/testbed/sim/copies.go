@@ -97,7 +97,9 @@ func (t *copyTracker) listLatestVersions() []uint64 {
 			}
 			status := node.instance.node.GetStatus()
 			for _, room := range slices.Concat(status.OwnedRooms, status.StandbyRooms) {
-				heldVersions[room.Name] = max(heldVersions[room.Name], room.RosterVersion)
+				if room.Section == 0 {
+					heldVersions[room.Name] = max(heldVersions[room.Name], room.RosterVersion)
+				}
 			}
 		}
 	}

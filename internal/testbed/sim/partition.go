@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/testbed/netem"
@@ -109,7 +110,9 @@ func (s *simulation) createPartitions() error {
 	return nil
 }
 
-func (s *simulation) getPartition(room string) *partition {
+// getPartition gives all sections of a room one partition.
+func (s *simulation) getPartition(name string) *partition {
+	room, _ := schema.ParseSectionName(name)
 	return s.partitions[int(uint16(crc32.ChecksumIEEE([]byte(room))))%len(s.partitions)]
 }
 

@@ -23,10 +23,13 @@ func (w *mediaWorker) sendToNode(destination ice.Endpoint, packet []byte) {
 		return
 	}
 	arrival := w.loop.Now().Add(minNodeDelay + path.delay)
-	receiver.inbox = insertDatagram(receiver.inbox, datagram{
-		time: arrival, source: int32(source.index), isFromNode: true, hasPassedRateLimit: target == source,
-		data: w.partition.pool.ClonePacket(packet),
-	})
+	sent := datagram{time: arrival, source: int32(source.index), isFromNode: true, data: w.partition.pool.ClonePacket(packet)}
+	if receiver == w {
+		// Two sections are on one node, whose worker may be iterating over its inbox.
+		w.loop.NewTimer(func() { w.handleDatagram(&sent) }).SetAt(arrival)
+		return
+	}
+	receiver.inbox = insertDatagram(receiver.inbox, sent)
 	*receiver.dueTime = min(*receiver.dueTime, arrival)
 }
 

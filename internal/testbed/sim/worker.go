@@ -7,8 +7,10 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/sfu/worker"
@@ -219,7 +221,8 @@ func (i *instance) traceWorkerMessage(message any) {
 			room = field
 		}
 	}
-	if key, isRoomKey := reflect.TypeAssert[mediaplane.RoomKey](room); isRoomKey && key.Name == i.sim.options.TracedRoom {
+	if key, isRoomKey := reflect.TypeAssert[mediaplane.RoomKey](room); isRoomKey && strings.HasPrefix(key.Name, i.sim.options.TracedRoom) &&
+		(key.Name == i.sim.options.TracedRoom || schema.IsSectionName(key.Name)) {
 		text, _ := json.Marshal(message)
 		i.sim.traceMessage(i.process.name, fmt.Sprintf("%T", message), text)
 	}

@@ -39,6 +39,9 @@ type Options struct {
 	// NodeName names every node; if it is empty, each node's address is its name.
 	NodeName  string
 	DataRates datalog.Rates
+	// SpreadsRooms and SectionSize are those of control.Config.
+	SpreadsRooms bool
+	SectionSize  int
 	// Regions get the nodes and the gateways in turn. RegionRoundTrips, in either order of a pair, delay their messages.
 	Regions          []string
 	RegionRoundTrips map[[2]string]time.Duration
@@ -133,6 +136,7 @@ func (c *Cluster) AddNode() *Process {
 			Candidates:      []mediaplane.Candidate{{Address: address, Protocol: ice.ProtocolUDP}},
 			MaxParticipants: c.options.MaxParticipants, EgressLimit: c.options.EgressLimit,
 			PostRoomEvent: postRoomEvent, ExpectsData: c.ExpectsData, DataRates: c.options.DataRates,
+			SpreadsRooms: c.options.SpreadsRooms, SectionSize: c.options.SectionSize,
 		})
 		i.handler = p.Node
 	})

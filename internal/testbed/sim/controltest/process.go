@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/gateway"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
@@ -174,7 +175,7 @@ func (p *Process) getStatus() control.Status {
 
 func findRoomStatus(statuses []control.RoomStatus, room string) (control.RoomStatus, bool) {
 	for _, status := range statuses {
-		if status.Name == room {
+		if schema.FormatSectionName(status.Name, status.Section) == room {
 			return status, true
 		}
 	}

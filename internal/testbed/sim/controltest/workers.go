@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/forwarder"
@@ -57,6 +58,12 @@ type workerRoom struct {
 
 	isStandby, isChecking bool
 	sessions              sorted.Map[protocol.MemberID, *workerSession]
+}
+
+// hasClient reports whether r is a section of the room of client.
+func (r *workerRoom) hasClient(client *Client) bool {
+	name, _ := schema.ParseSectionName(r.key.Name)
+	return name == client.Claims.Room
 }
 
 type workerSession struct {
@@ -113,14 +120,14 @@ func (w *Workers) CountSessions(isStandby bool) []int {
 // HasSession reports whether the node, as owner or standby, could send media to client.
 func (w *Workers) HasSession(client *Client) bool {
 	return slices.ContainsFunc(w.rooms, func(room *workerRoom) bool {
-		return room.key.Name == client.Claims.Room && room.sessions.Get(client.MemberID) != nil
+		return room.hasClient(client) && room.sessions.Get(client.MemberID) != nil
 	})
 }
 
 // GetForwardedSources returns the sources that the node forwards from client, or would after a takeover.
 func (w *Workers) GetForwardedSources(client *Client) protocol.Publishing {
 	for _, room := range w.rooms {
-		if session := room.sessions.Get(client.MemberID); session != nil && room.key.Name == client.Claims.Room {
+		if session := room.sessions.Get(client.MemberID); session != nil && room.hasClient(client) {
 			return session.Publishing
 		}
 	}
@@ -130,7 +137,7 @@ func (w *Workers) GetForwardedSources(client *Client) protocol.Publishing {
 // ReportIgnoredNomination emits mediaplane.NominationIgnored for the session of client.
 func (w *Workers) ReportIgnoredNomination(client *Client) {
 	for _, room := range w.rooms {
-		if session := room.sessions.Get(client.MemberID); session != nil && room.key.Name == client.Claims.Room {
+		if session := room.sessions.Get(client.MemberID); session != nil && room.hasClient(client) {
 			w.emit(mediaplane.NominationIgnored{Key: session.Key})
 		}
 	}

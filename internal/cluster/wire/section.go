@@ -1,0 +1,75 @@
+package wire
+
+import (
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/media/relay"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// SectionState is what the owner of one section tells the others, through the owner of section 0.
+type SectionState struct {
+	relay.Section
+	// Owner is zero for a section that has not been heard from.
+	Owner            roster.Grant
+	StandbyAddresses []string
+}
+
+// SectionDirectory has the states of a room's sections, in index order. It is immutable.
+type SectionDirectory struct{ States []SectionState }
+
+// SectionFeed goes from the owner of section 0 to that of another section, after each change and several times a
+// second. The next one makes up for a lost one.
+type SectionFeed struct {
+	// Name is that of the recipient's section.
+	Name      string
+	Directory *SectionDirectory
+	Speakers  protocol.Speakers
+	// Position is zero until the sender's claim has committed.
+	Position roster.FeedPosition
+	// Roster is nil if the recipient has been sent that of Position.
+	Roster *SectionRoster
+	// Restrictions are stored, and are part of the roster at Position. They await their enforcement.
+	Restrictions []SectionRestriction
+	// AcknowledgedIDs are former members whose clients have lately requested or acknowledged their leaves.
+	AcknowledgedIDs []protocol.MemberID
+}
+
+// SectionRoster is the committed members of one section.
+type SectionRoster struct {
+	// Records is in ID order.
+	Records []roster.Record
+	// Attempts covers the members that have a void resume token.
+	Attempts []roster.Attempts
+}
+
+// SectionRestriction is an enforcement.Restriction without its version, since each section has its own.
+type SectionRestriction struct {
+	// ID is unique in the cluster.
+	ID uint64
+	// MemberIDs omits the members whose clients have acknowledged the restriction.
+	MemberIDs      []protocol.MemberID
+	Identities     []string
+	CoversEveryone bool
+}
+
+// SectionStatus goes from the owner of a section to that of section 0, as often as a SectionFeed.
+type SectionStatus struct {
+	Room  string
+	State SectionState
+	// Position is that of the latest roster that this owner has accepted, or zero.
+	Position roster.FeedPosition
+	// Capacity is the number of members that the section's node admits to it, the present ones included.
+	Capacity int
+	// IsSettled means that Position is committed, and that no node may serve a member that it lacks.
+	IsSettled bool
+	// AbsentIDs is sorted. These members have neither signalling nor media at the section.
+	AbsentIDs []protocol.MemberID
+	// Answers covers the restrictions of the latest SectionFeed that the section has stored.
+	Answers []SectionAnswer
+}
+
+// SectionAnswer is the state of the SectionRestriction with ID in one section.
+type SectionAnswer struct {
+	ID          uint64
+	Enforcement Enforcement
+}

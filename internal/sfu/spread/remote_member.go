@@ -1,0 +1,91 @@
+package spread
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/sfu/room"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// statusLifetime is how long a section's report of absent members counts.
+const statusLifetime = 3 * time.Second
+
+// remoteMember is the room.Media of a member in a further section, whose gateway negotiates its sessions there.
+type remoteMember struct {
+	section *remoteSection
+	state   *wire.MemberState
+	// record and minToken are those of the section's latest revision.
+	record   roster.Record
+	minToken uint32
+}
+
+// AddMember returns the media side of a member with record, whose section is not 0. Its state is set after the call.
+func (h *Hub) AddMember(record *roster.Record, entry *room.Member) room.Media {
+	m := &remoteMember{section: h.getSection(record.Section), state: entry.GetState()}
+	m.section.members.Put(record.ID, m)
+	m.section.startRevision()
+	return m
+}
+
+func (s *remoteSection) startRevision() {
+	s.revision = s.hub.allocateRevision()
+	s.markChanged()
+}
+
+func (s *remoteSection) buildRoster() *wire.SectionRoster {
+	built := &wire.SectionRoster{Records: make([]roster.Record, 0, s.members.GetCount())}
+	for m := range s.members.IterateValues() {
+		state := m.state
+		built.Records = append(built.Records, state.Record)
+		if state.MinTokenAttempt > 0 {
+			built.Attempts = append(built.Attempts,
+				roster.Attempts{MemberID: state.Record.ID, Latest: state.Attempt, MinToken: state.MinTokenAttempt})
+		}
+	}
+	return built
+}
+
+func (s *remoteSection) hasPublisher() bool {
+	return slices.ContainsFunc(s.members.ListValues(), func(m *remoteMember) bool {
+		return m.state.Record.Publishing != protocol.Publishing{} && !m.state.Record.IsSignallingOnly
+	})
+}
+
+func (m *remoteMember) Update() {
+	if m.record != m.state.Record || m.minToken != m.state.MinTokenAttempt {
+		m.record, m.minToken = m.state.Record, m.state.MinTokenAttempt
+		m.section.startRevision()
+	}
+}
+
+func (m *remoteMember) Remove() {
+	m.section.members.Delete(m.state.Record.ID)
+	m.section.startRevision()
+	m.section.recordLeave(m.state.Record.Identity)
+}
+
+// IsConnected is true while the section is silent, since only its owner can tell.
+func (m *remoteMember) IsConnected() bool {
+	s := m.section
+	if s.isSilent(s.hub.loop.Now(), statusLifetime) {
+		return true
+	}
+	_, isAbsent := slices.BinarySearch(s.status.AbsentIDs, m.state.Record.ID)
+	return !isAbsent
+}
+
+// IsSettled is true because the answer to a resume delays no signalling at the section for long.
+func (*remoteMember) IsSettled(uint64) bool { return true }
+
+func (*remoteMember) IsOfLaterOwner(uint64) bool                 { return false }
+func (*remoteMember) HandleRequest(*protocol.ClientMessage) bool { return false }
+func (*remoteMember) QueryStats(done func(wire.MemberStats))     { done(wire.MemberStats{}) }
+func (*remoteMember) End()                                       {}
+func (*remoteMember) RunTick()                                   {}
+func (*remoteMember) HandleAttach(*wire.Attach)                  {}
+func (*remoteMember) HandleReturn()                              {}
+func (*remoteMember) HandleConfirmation()                        {}
+func (*remoteMember) HandleDetach()                              {}
