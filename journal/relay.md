@@ -58,3 +58,4 @@ The first two rows differ by less than their seeds do. The gap of seed 13 was 70
 - A sender's round trip can be slightly negative. The decoder rejected that state, and the mirror expired after 5 s. The encoder now clamps what the decoder bounds.
 - After a parent's failure the replayed burst began with the lowest layer, so the mirror took the upper one for stopped and needed a keyframe: a gap of 632 ms. A silence of all layers now stops none.
 - Two owners with one epoch shared a window of serial numbers, and the second's messages were dropped as duplicates. A timeout did not fix that, since filtered layers leave gaps which the second owner filled. Messages now carry a random incarnation.
+- A section asked for a camera only once control had named its section. That was after the sender's first keyframe, and doubled the stall of starting tiles: 0.124% against 0.063% on one node, for rooms of six in sections of two. Asking every section until then gave 0.068%.

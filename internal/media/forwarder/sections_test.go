@@ -404,3 +404,14 @@ func TestReplacedOwnerIsNotHeardThroughAParentThatStillFollowsIt(t *testing.T) {
 		t.Error("the section that is out of reach is not counted")
 	}
 }
+
+func TestFirstKeyframeReachesASectionThatHasNotHeardOfItsSender(t *testing.T) {
+	call := newSectionCall(t, "a", "a", "a")
+	viewer := call.selectSection(2).addClient(clientConfig{capabilities: allCapabilities, up: goodLink, down: goodLink})
+	viewer.subscribe(&testClient{id: viewer.id + 1}, 180)
+	call.loop.RunFor(300 * time.Millisecond)
+	sender := call.selectSection(1).addFallbackSender(goodLink)
+	if pictures := viewer.collectPictures(300 * time.Millisecond); len(pictures) == 0 || pictures[0].Number != 1 {
+		t.Errorf("expected the pictures of member %d from the first, actual %d of them", sender.id, len(pictures))
+	}
+}

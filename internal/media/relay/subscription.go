@@ -36,19 +36,17 @@ func (b *Bridge) scheduleDemands() { b.demandTimer.SetNoLaterThan(b.config.Loop.
 
 // updateDemands passes each origin's demands up its tree. Those of this section's origin go to its partitions.
 func (b *Bridge) updateDemands() {
-	now, localDemands := b.config.Loop.Now(), map[*origin][]ingest.Demand{}
+	now, origins, localDemands := b.config.Loop.Now(), listInOrder(b.origins), map[*origin][]ingest.Demand{}
 	for _, demands := range listInOrder(b.partitionDemands) {
 		for _, demand := range demands {
-			o := b.videoOrigins[demand.ID.MemberID]
-			if o == nil {
-				continue
-			}
-			if localDemands[o] = append(localDemands[o], demand); demand.NeedsChain {
-				b.requestChain(o, demand.ID.MemberID)
+			for _, o := range b.findOrigins(origins, demand.ID.MemberID) {
+				if localDemands[o] = append(localDemands[o], demand); demand.NeedsChain {
+					b.requestChain(o, demand.ID.MemberID)
+				}
 			}
 		}
 	}
-	for _, o := range listInOrder(b.origins) {
+	for _, o := range origins {
 		switch demands := o.mergeDemands(now, localDemands[o]); {
 		case o.isListed:
 			b.updateSubscriptions(o, demands)
@@ -58,6 +56,18 @@ func (b *Bridge) updateDemands() {
 			b.scheduleDelivery()
 		}
 	}
+}
+
+// findOrigins returns those of origins that may have a member. A new sender's first keyframe can precede its entry in
+// the topology, so until then every other section is asked.
+func (b *Bridge) findOrigins(origins []*origin, memberID protocol.MemberID) []*origin {
+	if o := b.videoOrigins[memberID]; o != nil {
+		return []*origin{o}
+	}
+	if b.own.sources[memberID] != nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(origins), func(o *origin) bool { return o == b.own })
 }
 
 // mergeDemands returns the sum of localDemands and those of the subscribers, in the order of CompareDemands.
