@@ -106,9 +106,12 @@ func (g *Gateway) GetGeneration(done func(GenerationStatus, *protocol.Error)) {
 
 func (g *Gateway) getGenerationStatus() GenerationStatus {
 	record := g.store.GetRecord()
+	// The gateway reads the registry after it has written its own copy, which may be whole.
+	_, hasReadRegistry := g.store.ListWaitRecords()
 	status := GenerationStatus{
-		IsOpen: !g.store.IsRecovering(), Wait: g.store.DescribeWait(), NeedsOperator: record.IsWaiting && !record.HasRegistry,
-		MissingNodes: []NodeIdentity{}, LostNodes: append([]NodeIdentity{}, g.listUnretiredLostNodes()...),
+		IsOpen: !g.store.IsRecovering(), Wait: g.store.DescribeWait(),
+		NeedsOperator: record.IsWaiting && !record.HasRegistry && hasReadRegistry,
+		MissingNodes:  []NodeIdentity{}, LostNodes: append([]NodeIdentity{}, g.listUnretiredLostNodes()...),
 	}
 	if status.IsOpen || record.IsWaiting {
 		status.ID = record.ID
