@@ -43,10 +43,13 @@ func (c *Cluster) addProcess(role config.Role, index int) error {
 	process.settings = map[string]string{
 		"node.name":                         process.Name,
 		"node.zone":                         process.Zone,
-		"node.region":                       process.Region,
 		"secrets.tls_directory":             process.TLSDirectory,
 		"secrets.token_key_files":           c.TokenKeyFile,
 		string(role) + ".monitoring_listen": ports.getAddress(monitoringPortOffset),
+	}
+	if process.Region != "" {
+		// The executable of an earlier release refuses this key.
+		process.settings["node.region"] = process.Region
 	}
 	switch role {
 	case config.RoleStore:
