@@ -22,6 +22,7 @@ The rejected options were reasoned about, not measured.
 
 - After a store loss the owner first stored its whole log again within the byte budget, ahead of new messages. With a budget of 10 KB a second, 4 of 500 extended schedules had no echo by their end. It now writes one
   reference to its own memory if the texts do not fit, and copies them to the standbys afterwards.
+  [Mirrors](messages-through-store-loss.md) have since replaced that rewrite.
 - Messages to 1,000 of 5,000 members held the loop for 61 ms, in a linear search of the recipients. With a sorted copy, the longest callback of `BenchmarkDataCallbacks` was 14 ms on a busy machine.
   A takeover of that room takes 27 to 59 ms, and 28 to 45 ms without any message.
 - gob decodes a pointer to `false` as nil, so `reliable` could not be a `*bool`. It is a boolean with a negated JSON form.

@@ -58,8 +58,8 @@ Of 2,000 schedules with `--requests --extended`, two rewound a screen tile, whic
 - It assumed that a commit has a copy while every node runs. An owner that is cut off before the store's reply has none, and `GET members` can read it.
 - It underestimated the bytes of small messages, whose backlog can exceed the budget.
 
-The check allows a gap after any loss of the store, and a second index for a message that is repeated after such a gap. That is laxer than
-necessary where the previous owner survives, which `TestOpenFindingsRepeatNoMessage` records.
+The check then allowed a gap after any loss of the store, and a second index for a message that was repeated after such a gap.
+It now needs the message's last copy to be destroyed: [messages-through-store-loss.md](messages-through-store-loss.md).
 
 On real processes, the record of a separate raw client had no wrong answer in 62 random faults, many with store losses, and 13 faults under 900 clients.
 Its one complaint was housekeeping: an ended room whose owner has died keeps that owner in its header for up to 100 s, and the script waited about 60 s.

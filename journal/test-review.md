@@ -37,7 +37,7 @@ listed only as a file.
 - Three tests of 59a92dc7 keep their limits only for clients without the fallback stream. For the default client they are
   expected failures, and so regressions: `TestKeyframeRequestsOfFallbackClientsShareOneLimitAndRewindNoTile`,
   `TestLinkJustUnderTheNextLayerRarelySwitchesForFallbackClients` and `TestSizeLimitOfEveryNodeMovesNoRoomOfFallbackClients`.
-- The search allows a `dataGap` after every loss of the store, even if a node still has the log. `TestOpenFindingsRepeatNoMessage` shows that case.
+- The search allows a `dataGap` after every loss of the store, even if a node still has the log. Since ended: [messages-through-store-loss.md](messages-through-store-loss.md).
 - The eight tests of copy handovers have no replacement. Rule E deletes the mechanism, but one of its outcomes is lost; see below.
 
 ## The tables "Rosters and data" and "Partitions"
