@@ -133,6 +133,8 @@ type Node struct {
 	refusalCount    uint64
 	// regionProblem is the latest error of registry.CheckRegions, or empty.
 	regionProblem string
+	// regionReplyTimes holds, for each region with a node that is not retired, its latest reply or when it became known.
+	regionReplyTimes map[string]eventloop.RunningTime
 }
 
 // New starts a Node, which registers itself in the store.
@@ -154,8 +156,8 @@ func New(config Config) *Node {
 	n.rosters = room.NewService(room.Config{
 		Loop: n.loop, GetRunningTime: n.monitor.GetRunningTime, Gateways: n.gateways, NewGrant: n.newGrant,
 		Clock: n.clock, GetGeneration: n.store.GetOpenRecord, IsStoreFailing: n.store.IsFailing,
-		IsStoreRecovering: n.store.IsRecovering,
-		SettleOutage:      func() { n.creditOutage(0) }, TrackRetirement: n.trackRetirement, SendDismissal: n.sendDismissal,
+		IsStoreRecovering: n.store.IsRecovering, IsRegionCutOff: n.isRegionCutOff,
+		SettleOutage: func() { n.creditOutage(0) }, TrackRetirement: n.trackRetirement, SendDismissal: n.sendDismissal,
 		DataRates: config.DataRates, GetPayloadCache: n.payloads.GetCache, PostEvent: config.PostRoomEvent,
 	})
 	n.mediaPath = detector.NewMediaPath(n.loop, n.monitor.GetRunningTime, n.logger)

@@ -24,6 +24,9 @@ const (
 	maxRegionMoveShare = 0.25
 	// maxDestinationShare keeps a room that has overflowed from returning to a node that would soon pass it on.
 	maxDestinationShare = 0.85
+	// A region is cut off after regionSilenceTimeout without a reply. Its members' timeouts then wait for up to
+	// maxPartitionDuration. A longer one lists for longer those that have vanished with a lost region.
+	regionSilenceTimeout, maxPartitionDuration = 3 * time.Second, 10 * time.Minute
 )
 
 // regionChoice is the state of a room's moves between regions.
@@ -111,7 +114,32 @@ func (n *Node) measureDistance(address string, reply *wire.HeartbeatReply) {
 	}
 	if node := n.registry.GetRecord(address); node != nil {
 		n.distances.HandleReply(n.loop.Now(), node.Region, reply)
+		if _, isKnown := n.regionReplyTimes[node.Region]; isKnown {
+			n.regionReplyTimes[node.Region] = n.monitor.GetRunningTime()
+		}
 	}
+}
+
+// isRegionCutOff reports whether region has been silent for less than maxPartitionDuration.
+func (n *Node) isRegionCutOff(region string) bool {
+	replyTime, isKnown := n.regionReplyTimes[region]
+	silence := n.monitor.GetRunningTime().Sub(replyTime)
+	return isKnown && region != n.self.Region && silence > regionSilenceTimeout && silence < maxPartitionDuration
+}
+
+// updateRegions follows a change of the registry.
+func (n *Node) updateRegions() {
+	previous := n.regionReplyTimes
+	n.regionReplyTimes = map[string]eventloop.RunningTime{}
+	isRetired := func(node *registry.Node) bool { return node.State == registry.StateRetired }
+	for _, region := range registry.ListRegions(slices.DeleteFunc(n.registry.ListRecords(), isRetired)) {
+		replyTime, isKnown := previous[region]
+		if !isKnown {
+			replyTime = n.monitor.GetRunningTime()
+		}
+		n.regionReplyTimes[region] = replyTime
+	}
+	n.checkRegionSettings()
 }
 
 // checkRegionSettings logs each new contradiction among the settings of the cell's nodes. The node keeps

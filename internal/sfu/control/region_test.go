@@ -200,6 +200,26 @@ func TestNodeWatchesABoundedSetOfPeersInEachRegion(t *testing.T) {
 	}
 }
 
+func TestPartitionBetweenRegionsTimesNobodyOutForTenMinutes(t *testing.T) {
+	c := newRegionalCluster(t, 2, 0)
+	clients := joinFromRegions(c, "room", "us", "us", "us", "us", "in")
+	remote, local := clients[4], clients[3]
+	c.Loop.RunFor(3 * time.Second)
+	for _, process := range c.ListRegionProcesses("in") {
+		process.SetIsolation(true, true)
+	}
+	remote.IsOffline, local.IsOffline = true, true
+	isListed := func(client *controltest.Client) bool {
+		return slices.ContainsFunc(c.ReadRoster("room").Members, func(m protocol.Member) bool { return m.ID == client.MemberID })
+	}
+	c.WaitUntil(45*time.Second, "the member in the owner's region times out", func() bool { return !isListed(local) })
+	c.Loop.RunFor(9*time.Minute + 30*time.Second)
+	if !isListed(remote) {
+		t.Fatal("the member in the region that is cut off has timed out within 10 minutes")
+	}
+	c.WaitUntil(2*time.Minute, "the remote member times out", func() bool { return !isListed(remote) })
+}
+
 func TestRetireTakesARegion(t *testing.T) {
 	c := newRegionalCluster(t, 2, 0)
 	for _, process := range c.ListRegionProcesses("in") {

@@ -26,7 +26,7 @@ func (n *Node) handleRegistryChange([]*registry.Node) {
 		n.startIncarnation()
 	}
 	n.registerSelf()
-	n.checkRegionSettings()
+	n.updateRegions()
 	n.peers.HandleRegistryChange()
 	// A large cluster changes often, and waits for the next maintenance.
 	if len(n.peers.ListCandidates()) < replication.MinPeerCount {

@@ -37,7 +37,8 @@ func (m *Member) checkPresence() {
 func (m *Member) updateAbsence() (isOverdue bool) {
 	r := m.room
 	now := r.service.config.GetRunningTime()
-	if m.attachment != nil || m.media.IsConnected() || m.mayAwaitLostGateway() || m.mayAwaitSaturatedGateway() {
+	if m.attachment != nil || m.media.IsConnected() || m.mayAwaitLostGateway() || m.mayAwaitSaturatedGateway() ||
+		m.mayAwaitPartition() {
 		m.presenceTime = now
 	}
 	r.service.config.SettleOutage()
@@ -65,6 +66,12 @@ func (m *Member) mayAwaitLostGateway() bool {
 func (m *Member) mayAwaitSaturatedGateway() bool {
 	link := m.room.service.config.Gateways.Get(m.state.GatewayAddress)
 	return link != nil && link.IsSaturated() && !link.IsSilent()
+}
+
+// mayAwaitPartition reports whether the member may be unable to reach this node because its whole region is.
+func (m *Member) mayAwaitPartition() bool {
+	region := m.state.Record.Region
+	return region != "" && m.room.service.config.IsRegionCutOff(region)
 }
 
 // setAbsence replicates duration, so that a takeover does not restart the timeout.
