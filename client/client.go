@@ -25,7 +25,7 @@ var ErrClosed = sdk.ErrClosed
 
 // Options configure a Room.
 type Options struct {
-	// URLs are the base URLs of gateways, such as https://calls.example.com. They are tried in a random order.
+	// URLs are the base URLs of gateways, such as https://calls.example.com. The client prefers the one that answers first.
 	URLs  []string
 	Token string
 	// Name is the display name. A name in the token takes precedence.
@@ -105,7 +105,7 @@ func startRoom(options Options) (*Room, error) {
 	socket.current, listenErr = socket.openPort()
 	random := csprng.New()
 	room.dialer = &wsdialer.Dialer{
-		URLs: urls, FirstIndex: random.IntN(len(urls)), Post: runner.Post, HTTPClient: options.HTTPClient,
+		URLs: urls, FirstIndex: random.IntN(len(urls)), Post: runner.Post, HTTPClient: options.HTTPClient, PrefersNearest: true,
 		HandleError: func(err error) { room.retryCause = err },
 	}
 	room.core = sdk.New(sdk.Environment{

@@ -1,5 +1,6 @@
 /** @import { ClientMessage, Rejoin, ServerError, ServerMessage } from './protocol.js' */
 import { SteadycallError } from './errors.js';
+import { GatewayRace } from './gateway-race.js';
 import { SIGNALLING_PATH } from './protocol.js';
 import { SilenceTimer } from './silence-timer.js';
 
@@ -107,6 +108,8 @@ export class Signalling {
   /** @type {GatewayConnection | undefined} */
   #joinedConnection;
   #attempt = 0;
+  /** @type {GatewayRace | undefined} */
+  #race;
   #dialTime = 0;
   /** The end of the back-off, if the latest attempt failed before any message. */
   #redialTime = Infinity;
@@ -139,7 +142,7 @@ export class Signalling {
   #updateTimer;
 
   /**
-   * @param {string[]} gatewayUrls Tried in order, cyclically.
+   * @param {string[]} gatewayUrls Tried in order, cyclically. Those that answer the first attempt sooner move up.
    * @param {SignallingHandler} handler
    */
   constructor(gatewayUrls, handler) {
@@ -164,6 +167,7 @@ export class Signalling {
    * @returns {void}
    */
   open() {
+    this.#race?.stop();
     const pendingUrls = this.#listHandshakes().map(({ url }) => url);
     if (this.#urls.every((url) => pendingUrls.includes(url))) return;
     while (pendingUrls.includes(this.#urls[this.#attempt % this.#urls.length])) this.#attempt++;
@@ -173,17 +177,58 @@ export class Signalling {
     const retryCount = Math.floor(this.#dialCount++ / this.#urls.length);
     const socket = this.#createSocket(url, isFirefox ? getFirefoxRetryUrl(url, retryCount) : url);
     if (!socket) return this.open();
+    const connection = this.#addConnection(socket, url, attempt);
+    if (!this.#race) this.#startRace(connection, attempt);
+  }
+
+  /**
+   * Replaces the first connection if another gateway's socket opens before it, and orders the URLs by their answers.
+   * @param {GatewayConnection} first
+   * @param {number} attempt That of `first`.
+   */
+  #startRace(first, attempt) {
+    /** @type {string[]} */
+    const rankedUrls = [];
+    const otherUrls = this.#urls.filter((url) => url !== first.url);
+    this.#race = new GatewayRace(otherUrls, (url, socket) => {
+      const isWinner = first.socket.readyState === WebSocket.CONNECTING;
+      if (!isWinner && rankedUrls.length === 0) rankedUrls.push(first.url);
+      rankedUrls.push(url);
+      const urls = [...new Set([...rankedUrls, ...this.#urls])];
+      // The attempt numbers keep counting, and the next one takes the second URL.
+      this.#urls = urls.map((_, index) => urls[(index + urls.length - ((attempt - 1) % urls.length)) % urls.length]);
+      if (!isWinner) return false;
+      this.#closeConnections([first]);
+      this.#startConnection(this.#addConnection(socket, url, attempt), attempt);
+      return true;
+    });
+  }
+
+  /**
+   * @param {GatewayConnection} connection Its socket has opened.
+   * @param {number} attempt
+   */
+  #startConnection(connection, attempt) {
+    const { socket } = connection;
+    if (!this.#race?.isDialling) this.#race?.stop();
+    socket.send(JSON.stringify(this.#handler.createFirstMessage(attempt)));
+    if (this.#rejoin) socket.send(JSON.stringify({ rejoin: this.#rejoin }));
+    connection.pingTimer = setInterval(() => socket.send(JSON.stringify({ ping: {} })), PING_INTERVAL_MS);
+  }
+
+  /**
+   * @param {WebSocket} socket
+   * @param {string} url
+   * @param {number} attempt
+   */
+  #addConnection(socket, url, attempt) {
     clearTimeout(this.#retryTimer);
     this.#dialTime = performance.now();
     this.#redialTime = Infinity;
     /** @type {GatewayConnection} */
     const connection = { socket, url, dialTime: this.#dialTime, hasMessage: false, silenceTimer: new SilenceTimer() };
     this.#connections.push(connection);
-    socket.onopen = () => {
-      socket.send(JSON.stringify(this.#handler.createFirstMessage(attempt)));
-      if (this.#rejoin) socket.send(JSON.stringify({ rejoin: this.#rejoin }));
-      connection.pingTimer = setInterval(() => socket.send(JSON.stringify({ ping: {} })), PING_INTERVAL_MS);
-    };
+    socket.onopen = () => this.#startConnection(connection, attempt);
     let partialMessage = '';
     socket.onmessage = (event) => {
       /** @type {ServerMessage} */
@@ -198,6 +243,7 @@ export class Signalling {
     socket.onclose = () =>
       this.#replaceConnection(connection, new SteadycallError('unreachable', `the connection to ${url} closed`));
     this.#restartSilenceTimer(connection);
+    return connection;
   }
 
   /**
@@ -337,6 +383,7 @@ export class Signalling {
 
   /** Closes every connection, and cancels any retry. */
   close() {
+    this.#race?.stop();
     clearTimeout(this.#retryTimer);
     this.#dialTime = this.#redialTime = Infinity;
     this.#closeConnections(this.#connections);
@@ -430,6 +477,7 @@ export class Signalling {
   #replaceConnection(connection, cause, minDelayMs = 0) {
     const isFailedDial = connection === this.#connections.at(-1) && !connection.hasMessage;
     this.#closeConnections([connection]);
+    this.#race?.stop();
     const backoffMs = Math.min(MIN_BACKOFF_MS * 2 ** this.#failureCount++, MAX_BACKOFF_MS);
     const delayMs = minDelayMs + (backoffMs * (1 + Math.random())) / 2;
     if (this.#connections.length === 0) this.#retryTimer = setTimeout(() => this.open(), delayMs);

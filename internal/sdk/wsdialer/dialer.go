@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -37,6 +38,9 @@ type Dialer struct {
 	FirstIndex int
 	// KeepsOrder makes the later attempts follow the order of URLs, for a list that is sorted by distance.
 	KeepsOrder bool
+	// PrefersNearest lets the first attempt take another gateway that answers sooner, and the later ones follow the
+	// order of those answers.
+	PrefersNearest bool
 	// Post runs a callback on the client's event loop.
 	Post func(callback func())
 	// HTTPClient is nil for http.DefaultClient.
@@ -44,9 +48,12 @@ type Dialer struct {
 	// HandleError, if set, is called on the event loop with the cause of each HandleClose.
 	HandleError func(err error)
 
-	// urlOrder is the cycle of the attempts, as indexes of URLs.
-	urlOrder []int
-	latest   *connection
+	latest *connection
+
+	mutex sync.Mutex
+	// urlOrder is the cycle of the attempts. Its first rankedCount URLs have answered the first attempt's race.
+	urlOrder    []string
+	rankedCount int
 }
 
 // ParseURLs converts the base URLs of gateways to the URLs of their signalling endpoints.
@@ -71,19 +78,39 @@ func isSupportedScheme(scheme string) bool {
 	return scheme == "http" || scheme == "https" || scheme == "ws" || scheme == "wss"
 }
 
-// selectURL cycles through the URLs after the first in a random order. In a common order, all clients of a failed
-// gateway would move to the same one, and double its load.
-func (d *Dialer) selectURL(attempt uint32) string {
-	if d.KeepsOrder {
-		return d.URLs[(d.FirstIndex+int(attempt)-1)%len(d.URLs)]
-	}
+// GetURL returns the URL of attempt. Without KeepsOrder, those after the first are in a random order. In a common
+// order, all clients of a failed gateway would move to the same one, and double its load.
+func (d *Dialer) GetURL(attempt uint32) string {
+	urls := d.listURLs()
+	return urls[int(attempt-1)%len(urls)]
+}
+
+func (d *Dialer) listURLs() []string {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	if d.urlOrder == nil {
-		d.urlOrder = []int{d.FirstIndex}
-		for _, offset := range rand.Perm(len(d.URLs) - 1) {
-			d.urlOrder = append(d.urlOrder, d.FirstIndex+1+offset)
+		first := d.FirstIndex % len(d.URLs)
+		d.urlOrder = slices.Concat(d.URLs[first:], d.URLs[:first])
+		if others := d.urlOrder[1:]; !d.KeepsOrder {
+			rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 		}
 	}
-	return d.URLs[d.urlOrder[int(attempt-1)%len(d.URLs)]%len(d.URLs)]
+	return slices.Clone(d.urlOrder)
+}
+
+func (d *Dialer) dialURL(ctx context.Context, url string) dialResult {
+	options := &websocket.DialOptions{
+		HTTPClient: d.HTTPClient, CompressionMode: websocket.CompressionNoContextTakeover, CompressionThreshold: minCompressedBytes,
+	}
+	socket, _, err := websocket.Dial(ctx, url, options) //nolint:bodyclose // Dial closes the body.
+	return dialResult{url, socket, err}
+}
+
+func (d *Dialer) dialAttempt(ctx context.Context, attempt uint32) dialResult {
+	if attempt == 1 && d.PrefersNearest && len(d.URLs) > 1 {
+		return d.dialNearest(ctx, d.listURLs())
+	}
+	return d.dialURL(ctx, d.GetURL(attempt))
 }
 
 // Dial implements sdk.Dialer.
@@ -91,11 +118,10 @@ func (d *Dialer) Dial(attempt uint32, handler sdk.ConnectionHandler) sdk.Connect
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &connection{cancel: cancel, leaveWritten: make(chan struct{})}
 	c.closeLeaveWritten, d.latest = sync.OnceFunc(func() { close(c.leaveWritten) }), c
-	endpoint := d.selectURL(attempt)
 	go func() {
 		defer cancel()
 		defer c.closeLeaveWritten()
-		err := c.receiveMessages(ctx, d, endpoint, handler)
+		err := c.receiveMessages(ctx, d, attempt, handler)
 		if c.isClosed.Load() {
 			return
 		}
@@ -191,14 +217,12 @@ func (c *connection) writeQueue() {
 	}
 }
 
-func (c *connection) receiveMessages(ctx context.Context, dialer *Dialer, endpoint string, handler sdk.ConnectionHandler) error {
-	options := &websocket.DialOptions{
-		HTTPClient: dialer.HTTPClient, CompressionMode: websocket.CompressionNoContextTakeover, CompressionThreshold: minCompressedBytes,
+func (c *connection) receiveMessages(ctx context.Context, dialer *Dialer, attempt uint32, handler sdk.ConnectionHandler) error {
+	dialled := dialer.dialAttempt(ctx, attempt)
+	if dialled.err != nil {
+		return dialled.err
 	}
-	socket, _, err := websocket.Dial(ctx, endpoint, options) //nolint:bodyclose // Dial closes the body.
-	if err != nil {
-		return err
-	}
+	socket, endpoint := dialled.socket, dialled.url
 	// Dial's goroutine cancels ctx when it ends. One registration is much cheaper than a context for each read.
 	context.AfterFunc(ctx, func() { _ = socket.CloseNow() })
 	socket.SetReadLimit(maxMessageBytes)

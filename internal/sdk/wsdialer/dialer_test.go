@@ -46,7 +46,7 @@ func TestClientsOfOneGatewaySpreadOverAllOthers(t *testing.T) {
 		dialer := &Dialer{URLs: urls, FirstIndex: len(urls) + 2}
 		var selected []string
 		for attempt := range uint32(2 * len(urls)) {
-			selected = append(selected, dialer.selectURL(attempt+1))
+			selected = append(selected, dialer.GetURL(attempt+1))
 		}
 		cycle := selected[:len(urls)]
 		if cycle[0] != "c" || !slices.Equal(slices.Sorted(slices.Values(cycle)), urls) || !slices.Equal(cycle, selected[len(urls):]) {

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/sdk/wsdialer"
@@ -21,7 +22,7 @@ func (h *host) newDialer() *gatewayDialer {
 		HTTPClient: config.network.newHTTPClient(h.member.Region), HandleError: func(err error) { h.loop.dialError = err },
 	}}
 	if len(cluster.Regions) > 0 {
-		dialer.URLs, dialer.FirstIndex, dialer.KeepsOrder = nil, 0, true
+		dialer.URLs, dialer.FirstIndex, dialer.KeepsOrder, dialer.PrefersNearest = nil, 0, true, true
 		for _, index := range cluster.ListGateways(h.member) {
 			path := cluster.GetRegionPath(h.member.Region, cluster.LocateInTurn(index).Region)
 			dialer.URLs = append(dialer.URLs, config.signallingURLs[index])
@@ -35,5 +36,5 @@ func (d *gatewayDialer) GetRoundTrip(attempt uint32) time.Duration {
 	if len(d.roundTrips) == 0 {
 		return 0
 	}
-	return d.roundTrips[int(attempt-1)%len(d.roundTrips)]
+	return d.roundTrips[slices.Index(d.URLs, d.GetURL(attempt))]
 }

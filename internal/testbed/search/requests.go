@@ -17,6 +17,7 @@ const (
 	requestStreamIndex
 	cpuStreamIndex
 	sectionStreamIndex
+	regionStreamIndex
 )
 
 // addKey inserts a key and its value into a YAML mapping.

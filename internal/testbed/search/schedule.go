@@ -102,6 +102,9 @@ func (o Options) DrawSchedule(seed uint64) Schedule {
 	if o.HasRequests {
 		schedule.drawRequests(newRandom(requestStreamIndex), faultTimes)
 	}
+	if o.HasRegions {
+		schedule.drawRegions(newRandom(regionStreamIndex), faultTimes)
+	}
 	if o.HasLimitedCPU {
 		schedule.drawCPUShortage(newRandom(cpuStreamIndex))
 	}

@@ -47,6 +47,8 @@ type Options struct {
 	IsSpread bool
 	// HasLimitedCPU gives the nodes so little CPU that joins and takeovers put their loops behind.
 	HasLimitedCPU bool
+	// HasRegions spreads the cluster and the members over three regions, and adds faults of a whole region.
+	HasRegions bool
 }
 
 // Finding is a schedule that fails, with no room or fault that the failure does not need.

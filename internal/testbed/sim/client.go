@@ -10,6 +10,7 @@ import (
 	"github.com/curvato/steadycall/internal/gateway"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sdk"
+	"github.com/curvato/steadycall/internal/sdk/wsdialer"
 	"github.com/curvato/steadycall/internal/testbed/harness"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 	"github.com/curvato/steadycall/internal/testbed/simcrypto"
@@ -18,13 +19,15 @@ import (
 
 // client drives one participant inside a partition, and is its raw network.
 type client struct {
-	loop        *eventloop.Loop
-	inbox       []datagram
-	sim         *simulation
-	partition   *partition
-	member      *scenario.Participant
-	participant *harness.Participant
-	random      *rand.Rand
+	// rankedGateways is the order of the attempts, if a race has changed it.
+	rankedGateways []*process
+	loop           *eventloop.Loop
+	inbox          []datagram
+	sim            *simulation
+	partition      *partition
+	member         *scenario.Participant
+	participant    *harness.Participant
+	random         *rand.Rand
 	// index is the position in partition.clients.
 	index int
 	// transit is the uplink's propagation delay, but at least one window.
@@ -113,12 +116,35 @@ func (c *client) postToClient(deliver func()) {
 
 func (c *client) selectGateway(attempt uint32) *process {
 	count := len(c.sim.gateways)
+	if c.rankedGateways != nil {
+		return c.rankedGateways[int(attempt-1)%count]
+	}
 	if cluster := &c.sim.plan.Scenario.Cluster; len(cluster.Regions) > 0 {
 		return c.sim.gateways[cluster.ListGateways(c.member)[int(attempt-1)%count]]
 	}
 	// Each client has its own stride, so that a dead gateway's clients spread over all the others.
 	stride := 1 + c.member.Index/count%max(1, count-1)
 	return c.sim.gateways[(c.member.Index+int(attempt)*stride)%count]
+}
+
+// raceGateways models wsdialer.Dialer.PrefersNearest. If the member's first gateway is silent, the nearest
+// that answers takes its place, after the head start and a handshake.
+func (c *client) raceGateways() (winner *process, delay time.Duration) {
+	var answering, silent []*process
+	for _, index := range c.sim.plan.Scenario.Cluster.ListGateways(c.member) {
+		if gateway := c.sim.gateways[index]; canExchange(nil, gateway) && gateway.instance != nil && !gateway.instance.isPaused() {
+			answering = append(answering, gateway)
+		} else {
+			silent = append(silent, gateway)
+		}
+	}
+	first := c.selectGateway(1)
+	isRefusing := first.instance == nil && canExchange(nil, first)
+	if len(answering) == 0 || answering[0] == first || isRefusing {
+		return first, 0
+	}
+	c.rankedGateways = append(answering, silent...)
+	return answering[0], wsdialer.HeadStart + 2*c.GetRoundTrip(1)
 }
 
 // GetRoundTrip implements harness.DistantDialer.
@@ -130,8 +156,12 @@ func (c *client) GetRoundTrip(attempt uint32) time.Duration {
 func (c *client) Dial(attempt uint32, handler sdk.ConnectionHandler) sdk.Connection {
 	connection, destination := &signallingConnection{client: c, handler: handler}, c.selectGateway(attempt)
 	c.postToControlPlane(func() {
+		var delay time.Duration
+		if attempt == 1 && len(c.sim.plan.Scenario.Cluster.Regions) > 0 {
+			destination, delay = c.raceGateways()
+		}
 		connection.traceMessage("dials", []byte(destination.name))
-		connection.socket = c.sim.connect(c.getRouteTo(destination), 0, func(accepted *socket) {
+		connection.socket = c.sim.connect(c.getRouteTo(destination), delay, func(accepted *socket) {
 			connection.gateway = accepted.instance.gateway.Accept(gatewaySocket{connection})
 			accepted.handleClose = connection.gateway.HandleClose
 		})

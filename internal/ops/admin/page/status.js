@@ -202,7 +202,16 @@ function renderNodes() {
   ];
   renderTable(
     '#nodes',
-    ['Node', nodes?.some((node) => node.region) ? 'Region / zone' : 'Zone', 'State', 'Members', 'Standby reserve', 'Capacity', 'Owned rooms', 'Rooms as first standby'],
+    [
+      'Node',
+      nodes?.some((node) => node.region) ? 'Region / zone' : 'Zone',
+      'State',
+      'Members',
+      'Standby reserve',
+      'Capacity',
+      'Owned rooms',
+      'Rooms as first standby',
+    ],
     nodes?.map((node) => [
       node.name,
       [node.region, node.zone].filter(Boolean).join(' / '),

@@ -1,0 +1,89 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { HEAD_START_MS } from '../../web/sdk/gateway-race.js';
+import { Signalling } from '../../web/sdk/signalling.js';
+
+/** @param {import('node:test').TestContext} t */
+function startSignalling(t) {
+  t.mock.timers.enable({ apis: ['setTimeout', 'setInterval'] });
+  /** @type {FakeSocket[]} */
+  const sockets = [];
+  class FakeSocket {
+    static CONNECTING = 0;
+    static OPEN = 1;
+    readyState = 0;
+    /** @type {any[]} */
+    sent = [];
+    /** @type {(() => void) | null} */
+    onopen = null;
+    /** @type {(() => void) | null} */
+    onclose = null;
+    constructor(/** @type {string} */ url) {
+      this.host = new URL(url).host;
+      sockets.push(this);
+    }
+    send = (/** @type {string} */ text) => this.sent.push(JSON.parse(text));
+    close = () => (this.readyState = 3);
+    finishHandshake() {
+      this.readyState = 1;
+      this.onopen?.();
+    }
+  }
+  Reflect.set(globalThis, 'WebSocket', FakeSocket);
+  const handler = { createFirstMessage: (/** @type {number} */ attempt) => ({ attempt }), handleInterruption() {} };
+  const urls = ['far', 'silent', 'second', 'nearest'].map((host) => `https://${host}`);
+  const signalling = new Signalling(urls, /** @type {any} */ (handler));
+  signalling.open();
+  /** Fails the connection of `socket`, and returns that of the next attempt. */
+  const failSocket = (/** @type {FakeSocket} */ socket) => {
+    socket.onclose?.();
+    t.mock.timers.tick(1000);
+    return sockets[sockets.length - 1];
+  };
+  return { signalling, sockets, failSocket };
+}
+
+test('a first gateway that opens within its head start is the only one dialled', (t) => {
+  const { sockets } = startSignalling(t);
+  t.mock.timers.tick(HEAD_START_MS - 1);
+  sockets[0].finishHandshake();
+  t.mock.timers.tick(1000);
+  assert.deepEqual(
+    sockets.map(({ sent }) => sent),
+    [[{ attempt: 1 }]],
+  );
+});
+
+test('the join goes only to the gateway that opens first, and later attempts follow the order of the answers', (t) => {
+  const { sockets, failSocket } = startSignalling(t);
+  t.mock.timers.tick(HEAD_START_MS);
+  const [far, , second, nearest] = sockets;
+  nearest.finishHandshake();
+  second.finishHandshake();
+  assert.deepEqual([far.sent, second.sent, nearest.sent], [[], [], [{ attempt: 1 }]]);
+  assert.deepEqual([far.readyState, second.readyState, nearest.readyState], [3, 3, 1]);
+  const next = failSocket(nearest);
+  next.finishHandshake();
+  assert.deepEqual([next.host, next.sent], ['second', [{ attempt: 2 }]]);
+  assert.equal(failSocket(next).host, 'far');
+});
+
+test('a first gateway that wins the race keeps the join, and the runner-up is next', (t) => {
+  const { sockets, failSocket } = startSignalling(t);
+  t.mock.timers.tick(HEAD_START_MS);
+  const [first, , , nearest] = sockets;
+  first.finishHandshake();
+  nearest.finishHandshake();
+  assert.deepEqual([first.sent, nearest.sent, nearest.readyState], [[{ attempt: 1 }], [], 3]);
+  assert.equal(failSocket(first).host, 'nearest');
+});
+
+test('close ends every handshake of the race', (t) => {
+  const { signalling, sockets } = startSignalling(t);
+  t.mock.timers.tick(HEAD_START_MS);
+  signalling.close();
+  assert.deepEqual(
+    sockets.map(({ readyState }) => readyState),
+    [3, 3, 3, 3],
+  );
+});
