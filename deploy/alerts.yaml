@@ -16,6 +16,10 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Node {{ $labels.node }} does not answer. If it has ended permanently, run `steadycall admin retire {{ $labels.address }}`.
+      - alert: SteadycallRegionConflict
+        expr: max(steadycall_gateway_region_conflict) == 1
+        for: 10m
+        labels: {severity: warning}
       - alert: SteadycallGatewayNotReady
         expr: steadycall_ready == 0 and steadycall_gateway_nodes
         for: 2m

@@ -5,12 +5,13 @@ import (
 	"regexp"
 )
 
-var regionPattern = regexp.MustCompile(`^[a-z0-9]([a-z0-9_-]{0,30}[a-z0-9])?$`)
+// regionPattern admits every value of a Kubernetes label.
+var regionPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
 // ValidateRegion checks the form of a region's name. field names it in the error. An empty name means no region.
 func ValidateRegion(field, name string) error {
 	if name != "" && !regionPattern.MatchString(name) {
-		return fmt.Errorf(`%s is %q, expected up to 32 lowercase letters and digits, with "-" or "_" only between them`,
+		return fmt.Errorf(`%s is %q, expected up to 63 ASCII letters, digits, ".", "-" and "_", starting with a letter or digit`,
 			field, name)
 	}
 	return nil

@@ -50,6 +50,16 @@ tests:
         eval_time: 20m
         exp_samples:
           - {labels: '{alertname="SteadycallLostNodeNotRetired",node="sfu-1"}', value: 1}
+  - name: contradictory region settings
+    interval: 1m
+    input_series:
+      - {series: 'steadycall_gateway_region_conflict{instance="a"}', values: 1x20}
+      - {series: 'steadycall_gateway_region_conflict{instance="b"}', values: 0x20}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="SteadycallRegionConflict"}', value: 1}
   - name: waiting generation
     interval: 1m
     input_series:

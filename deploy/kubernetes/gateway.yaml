@@ -36,6 +36,11 @@ spec:
           env:
             - name: STEADYCALL_NODE_IP
               valueFrom: {fieldRef: {fieldPath: status.podIP}}
+            # Kubernetes 1.35 and later copies these labels from the host. Without them, both are empty.
+            - name: STEADYCALL_NODE_ZONE
+              valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
+            - name: STEADYCALL_NODE_REGION
+              valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/region']"}}
           ports:
             - {name: http, containerPort: 7880}
             - {name: monitoring, containerPort: 7889}

@@ -29,6 +29,11 @@ spec:
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
             - name: STEADYCALL_NODE_IP
               valueFrom: {fieldRef: {fieldPath: status.hostIP}}
+            # Kubernetes 1.35 and later copies these labels from the host. Without them, both are empty.
+            - name: STEADYCALL_NODE_ZONE
+              valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
+            - name: STEADYCALL_NODE_REGION
+              valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/region']"}}
           ports:
             - {name: media-udp, containerPort: 7890, protocol: UDP}
             - {name: media-tcp, containerPort: 7890}

@@ -50,6 +50,9 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		return
 	}
 	writer.writeFlag("ready", "Whether the process can take new work.", status.IsReady)
+	if status.Region != "" {
+		writer.cloneWithLabel("node_region", status.Region).writeFlag("region_info", "The region of the process.", true)
+	}
 	writer.writeMetric("certificate_expiry_timestamp_seconds", "Earliest expiry of the cluster certificate, its authority and the certificate for an external etcd.", float64(status.CertificateExpiry.Unix()))
 	if !status.PublicCertificateExpiry.IsZero() {
 		writer.writeMetric("public_certificate_expiry_timestamp_seconds", "Expiry of the certificate that clients see.", float64(status.PublicCertificateExpiry.Unix()))

@@ -44,13 +44,13 @@ export class Call {
   /**
    * @param {Browser} browser
    * @param {string} identity
-   * @param {ClientOptions} [options]
+   * @param {ClientOptions & {region?: string}} [options]
    */
   async addClient(browser, identity, options) {
     const client = await Client.open(
       browser,
       identity,
-      await this.cluster.fetchMeetingLink(this.room, identity),
+      await this.cluster.fetchMeetingLink(this.room, identity, identity, options?.region),
       options,
     );
     this.clients.push(client);

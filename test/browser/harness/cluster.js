@@ -1,7 +1,7 @@
 /** @import { Scope } from './process.js' */
 import { buildCommand, startProcess, waitUntil } from './process.js';
 
-/** @typedef {{name: string, role: string, pid: number, address: string, statusUrl: string, url?: string, mediaAddress?: string}} ClusterProcess */
+/** @typedef {{name: string, role: string, region?: string, pid: number, address: string, statusUrl: string, url?: string, mediaAddress?: string}} ClusterProcess */
 /** @typedef {{Name: string, Epoch: number, ProtectedCount: number}} RoomStatus */
 
 /** A `steadycall dev` cluster of real processes. */
@@ -38,9 +38,10 @@ export class Cluster {
    * @param {string} room
    * @param {string} identity
    * @param {string} [name]
+   * @param {string} [region]
    */
-  async fetchMeetingLink(room, identity, name = identity) {
-    const url = `${this.joinUrl.split('?')[0]}?${new URLSearchParams({ room, identity, name })}`;
+  async fetchMeetingLink(room, identity, name = identity, region = '') {
+    const url = `${this.joinUrl.split('?')[0]}?${new URLSearchParams({ room, identity, name, region })}`;
     return String((await fetch(url, { redirect: 'manual' })).headers.get('location'));
   }
 
