@@ -10,16 +10,17 @@ const MAX_AUDIO_GAP_MS = 1500;
 const MAX_VIDEO_GAP_MS = 3000;
 
 test('a call between two regions keeps its sessions through the loss of each in turn', async (context) => {
-  // The third region keeps the store's majority.
   const cluster = await Cluster.start(context, '--regions', 'us,eu,in');
+  // The third region only keeps the store's majority.
+  for (const node of cluster.processes.filter(({ role, region }) => role === 'sfu' && region === 'in'))
+    cluster.failProcess(node, 'SIGTERM');
   const call = new Call(cluster);
   await call.addClient(await launchChromium(context), 'chromium', { region: 'us' });
   await call.addClient(await launchFirefox(context), 'firefox', { region: 'eu' });
   await call.waitForMedia();
-  assert.equal((await cluster.waitUntilProtected(call.room, 2)).region, 'us');
 
-  for (let lossCount = 0; lossCount < 2; lossCount++) {
-    const { region } = await cluster.waitUntilProtected(call.room, 2);
+  for (const region of ['us', 'eu']) {
+    assert.equal((await cluster.waitUntilProtected(call.room, 2)).region, region);
     await waitUntil(`the standbys are in ${region} and in another region`, async () => {
       const [near, far] = await cluster.waitForStandbys(call.room, 2);
       return near.region === region && far.region !== region;
@@ -34,7 +35,7 @@ test('a call between two regions keeps its sessions through the loss of each in 
         assert.ok(audioMs <= MAX_AUDIO_GAP_MS && videoSlotMs <= MAX_VIDEO_GAP_MS, summary);
       }
       await call.waitForMedia();
-      await cluster.waitForStandbys(call.room, 2);
+      await cluster.waitUntilProtected(call.room, 2);
     } finally {
       for (const { pid } of lost) process.kill(pid, 'SIGCONT');
     }

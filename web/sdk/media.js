@@ -318,10 +318,11 @@ export class MediaSupervisor {
     const signalling = this.#handler.getSignalling();
     if (!this.#isClosed) watchdog.poll(now, signalling?.reachesOwner ?? false);
     if (watchdog.isDownlinkStalled(now)) this.#session?.refreshFallback();
-    if (this.#isClosed || !(this.#isSilent || watchdog.isRejoining)) return;
+    const needsGateway = watchdog.isRejoining || watchdog.needsGateway;
+    if (this.#isClosed || !(this.#isSilent || needsGateway)) return;
     // The first packet can follow the handshake by a round trip. A report before it could justify a false takeover.
     const mediaSilent = this.#isSilent && watchdog.isConnected && (this.#hasPacket || watchdog.isRejoining);
-    const needsOwner = watchdog.isRejoining || !watchdog.isConnected;
+    const needsOwner = needsGateway || !watchdog.isConnected;
     signalling?.probeGateway(mediaSilent, needsOwner, !this.#isSilentFor(REPLY_TIMEOUT_MS));
   }
 

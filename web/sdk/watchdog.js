@@ -39,6 +39,11 @@ export class Watchdog {
   #audioWatermark = 0;
   #videoWatermark = 0;
   #subscribeTime = -Infinity;
+  /**
+   * Whether only a message from a gateway can prevent a rejoin, because a new owner may lack the subscription. The
+   * client's gateway may have failed together with the previous owner.
+   */
+  needsGateway = false;
   #gatewayTime = 0;
   /** The beacon with this SSRC and send time would have arrived at `time`, had it not queued. */
   #lastBeacon = { ssrc: 0, sendMs: 0, time: 0 };
@@ -130,7 +135,10 @@ export class Watchdog {
     const time = ssrc === last.ssrc ? Math.min(now, last.time + elapsedMs + MAX_CLOCK_DRIFT_MS) : now;
     this.#lastBeacon = { ssrc, sendMs, time };
     // A new owner may lack a recent subscription.
-    if (ssrc !== last.ssrc && now - this.#subscribeTime < REPLICATION_MS) this.#subscribeTime = now;
+    if (ssrc !== last.ssrc && now - this.#subscribeTime < REPLICATION_MS) {
+      this.#subscribeTime = now;
+      this.needsGateway = last.ssrc !== 0;
+    }
 
     // The media that last arrived was as old then as the node's claim is now.
     const audio = time - audioAgeMs - (hasSpeech ? now - reception.getAudioTime() : 0);
@@ -172,6 +180,7 @@ export class Watchdog {
    */
   handleGatewayMessage(now) {
     this.#gatewayTime = now;
+    this.needsGateway = false;
   }
 
   /**

@@ -1,0 +1,7 @@
+package search
+
+import "testing"
+
+func TestRandomSchedulesWithRegionsFindNoNewFailure(t *testing.T) {
+	checkSchedules(t, Options{HasRegions: true}, 20)
+}
