@@ -65,7 +65,6 @@ test('the join goes only to the gateway that opens first, and later attempts fol
   const next = failSocket(nearest);
   next.finishHandshake();
   assert.deepEqual([next.host, next.sent], ['second', [{ attempt: 2 }]]);
-  assert.equal(failSocket(next).host, 'far');
 });
 
 test('a first gateway that wins the race keeps the join, and the runner-up is next', (t) => {
@@ -76,6 +75,23 @@ test('a first gateway that wins the race keeps the join, and the runner-up is ne
   nearest.finishHandshake();
   assert.deepEqual([first.sent, nearest.sent, nearest.readyState], [[{ attempt: 1 }], [], 3]);
   assert.equal(failSocket(first).host, 'nearest');
+});
+
+test('a redial beside an open connection races the next two gateways', (t) => {
+  const { signalling, sockets } = startSignalling(t);
+  sockets[0].finishHandshake();
+  signalling.open();
+  t.mock.timers.tick(HEAD_START_MS);
+  sockets[3].finishHandshake();
+  assert.deepEqual(
+    sockets.map(({ host, sent, readyState }) => [host, sent, readyState]),
+    [
+      ['far', [{ attempt: 1 }], 1],
+      ['silent', [], 3],
+      ['second', [], 0],
+      ['nearest', [{ attempt: 2 }], 1],
+    ],
+  );
 });
 
 test('close ends every handshake of the race', (t) => {

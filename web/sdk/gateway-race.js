@@ -1,10 +1,12 @@
 /**
- * How long the first gateway has before the others are dialled too. A shorter time prefers a gateway that is only a
+ * How long an attempt's gateway has before its rivals are dialled too. A shorter time prefers a gateway that is only a
  * little nearer, and costs more handshakes. internal/sdk/wsdialer has the same values.
  */
 export const HEAD_START_MS = 150;
-/** These bound the handshakes of one race, and the wait for those that lose it. */
-const MAX_RACE_COUNT = 15;
+/** The rivals of the first attempt, and of a later one. The clients of a lost region redial together. */
+export const FIRST_RIVAL_COUNT = 15;
+export const REDIAL_RIVAL_COUNT = 2;
+/** Bounds the wait for the handshakes that lose. */
 const RACE_TIMEOUT_MS = 3000;
 
 /** Finds the nearest gateways by the order in which their WebSockets open. */
@@ -20,7 +22,7 @@ export class GatewayRace {
   constructor(urls, handleOpen) {
     this.#timer = setTimeout(() => {
       this.#timer = setTimeout(() => this.stop(), RACE_TIMEOUT_MS);
-      for (const url of urls.slice(0, MAX_RACE_COUNT)) this.#dial(url, handleOpen);
+      for (const url of urls) this.#dial(url, handleOpen);
     }, HEAD_START_MS);
   }
 

@@ -1,6 +1,6 @@
 /** @import { ClientMessage, Rejoin, ServerError, ServerMessage } from './protocol.js' */
 import { SteadycallError } from './errors.js';
-import { GatewayRace } from './gateway-race.js';
+import { FIRST_RIVAL_COUNT, GatewayRace, REDIAL_RIVAL_COUNT } from './gateway-race.js';
 import { SIGNALLING_PATH } from './protocol.js';
 import { SilenceTimer } from './silence-timer.js';
 
@@ -142,7 +142,7 @@ export class Signalling {
   #updateTimer;
 
   /**
-   * @param {string[]} gatewayUrls Tried in order, cyclically. Those that answer the first attempt sooner move up.
+   * @param {string[]} gatewayUrls Tried in order, cyclically. Those that answer sooner move up.
    * @param {SignallingHandler} handler
    */
   constructor(gatewayUrls, handler) {
@@ -178,25 +178,29 @@ export class Signalling {
     const socket = this.#createSocket(url, isFirefox ? getFirefoxRetryUrl(url, retryCount) : url);
     if (!socket) return this.open();
     const connection = this.#addConnection(socket, url, attempt);
-    if (!this.#race) this.#startRace(connection, attempt);
+    // The gateway of an earlier connection that is still open may have failed together with its region.
+    if (!this.#race) this.#startRace(connection, attempt, FIRST_RIVAL_COUNT);
+    else if (this.#connections.length > 1) this.#startRace(connection, attempt, REDIAL_RIVAL_COUNT);
   }
 
   /**
-   * Replaces the first connection if another gateway's socket opens before it, and orders the URLs by their answers.
+   * Replaces `first` if a rival's socket opens before it, and orders the URLs by their answers. No gateway
+   * with a connection is a rival, so a near one that lacks the room's owner cannot win every race.
    * @param {GatewayConnection} first
    * @param {number} attempt That of `first`.
+   * @param {number} rivalCount
    */
-  #startRace(first, attempt) {
-    /** @type {string[]} */
-    const rankedUrls = [];
-    const otherUrls = this.#urls.filter((url) => url !== first.url);
-    this.#race = new GatewayRace(otherUrls, (url, socket) => {
+  #startRace(first, attempt, rivalCount) {
+    const urls = this.#urls;
+    const rivals = urls
+      .map((_, offset) => urls[(attempt + offset) % urls.length])
+      .filter((url) => !this.#connections.some((connection) => connection.url === url));
+    let rank = 0;
+    this.#race = new GatewayRace(rivals.slice(0, rivalCount), (url, socket) => {
       const isWinner = first.socket.readyState === WebSocket.CONNECTING;
-      if (!isWinner && rankedUrls.length === 0) rankedUrls.push(first.url);
-      rankedUrls.push(url);
-      const urls = [...new Set([...rankedUrls, ...this.#urls])];
-      // The attempt numbers keep counting, and the next one takes the second URL.
-      this.#urls = urls.map((_, index) => urls[(index + urls.length - ((attempt - 1) % urls.length)) % urls.length]);
+      rank = isWinner ? 0 : rank + 1;
+      const [from, to] = [urls.indexOf(url), (attempt - 1 + rank) % urls.length];
+      [urls[from], urls[to]] = [urls[to], urls[from]];
       if (!isWinner) return false;
       this.#closeConnections([first]);
       this.#startConnection(this.#addConnection(socket, url, attempt), attempt);

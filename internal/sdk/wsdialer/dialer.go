@@ -38,7 +38,7 @@ type Dialer struct {
 	FirstIndex int
 	// KeepsOrder makes the later attempts follow the order of URLs, for a list that is sorted by distance.
 	KeepsOrder bool
-	// PrefersNearest lets the first attempt take another gateway that answers sooner, and the later ones follow the
+	// PrefersNearest lets an attempt take another gateway that answers sooner, and the later ones follow the
 	// order of those answers.
 	PrefersNearest bool
 	// Post runs a callback on the client's event loop.
@@ -51,9 +51,8 @@ type Dialer struct {
 	latest *connection
 
 	mutex sync.Mutex
-	// urlOrder is the cycle of the attempts. Its first rankedCount URLs have answered the first attempt's race.
-	urlOrder    []string
-	rankedCount int
+	// urlOrder is the cycle of the attempts, and openURLs has an element for each open connection.
+	urlOrder, openURLs []string
 }
 
 // ParseURLs converts the base URLs of gateways to the URLs of their signalling endpoints.
@@ -104,13 +103,6 @@ func (d *Dialer) dialURL(ctx context.Context, url string) dialResult {
 	}
 	socket, _, err := websocket.Dial(ctx, url, options) //nolint:bodyclose // Dial closes the body.
 	return dialResult{url, socket, err}
-}
-
-func (d *Dialer) dialAttempt(ctx context.Context, attempt uint32) dialResult {
-	if attempt == 1 && d.PrefersNearest && len(d.URLs) > 1 {
-		return d.dialNearest(ctx, d.listURLs())
-	}
-	return d.dialURL(ctx, d.GetURL(attempt))
 }
 
 // Dial implements sdk.Dialer.
@@ -223,6 +215,7 @@ func (c *connection) receiveMessages(ctx context.Context, dialer *Dialer, attemp
 		return dialled.err
 	}
 	socket, endpoint := dialled.socket, dialled.url
+	dialer.markOpen(ctx, endpoint)
 	// Dial's goroutine cancels ctx when it ends. One registration is much cheaper than a context for each read.
 	context.AfterFunc(ctx, func() { _ = socket.CloseNow() })
 	socket.SetReadLimit(maxMessageBytes)

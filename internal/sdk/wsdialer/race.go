@@ -8,13 +8,16 @@ import (
 	"github.com/coder/websocket"
 )
 
+// web/sdk/gateway-race.js has the same values.
 const (
-	// HeadStart is how long the first attempt's gateway has before the others are dialled too. A shorter one prefers
-	// a gateway that is only a little nearer, and costs more handshakes. web/sdk/gateway-race.js has the same values.
+	// HeadStart is how long an attempt's gateway has before its rivals are dialled too. A shorter one prefers
+	// a gateway that is only a little nearer, and costs more handshakes.
 	HeadStart = 150 * time.Millisecond
-	// maxRaceCount bounds the handshakes of one race, and raceTimeout the wait for those that lose it.
-	maxRaceCount = 16
-	raceTimeout  = 3 * time.Second
+	// firstRivalCount bounds the rivals of the first attempt, and RedialRivalCount those of a later one. The clients of
+	// a lost region redial together, so more would multiply the handshakes of the gateways that are left.
+	firstRivalCount, RedialRivalCount = 15, 2
+	// raceTimeout bounds the wait for the handshakes that lose.
+	raceTimeout = 3 * time.Second
 )
 
 type dialResult struct {
@@ -23,32 +26,75 @@ type dialResult struct {
 	err    error
 }
 
-// dialNearest dials urls[0], and the others after HeadStart. It returns the first socket to open, or the failure of
-// urls[0] if that comes earlier. The other sockets carry no message, and only rank their gateways.
-func (d *Dialer) dialNearest(ctx context.Context, urls []string) dialResult {
-	urls = urls[:min(len(urls), maxRaceCount)]
-	results, winner := make(chan dialResult, len(urls)), make(chan dialResult, 1)
+// listRivals returns the URLs that race against that of attempt. A later attempt has rivals only while an earlier
+// connection is open, whose gateway may have failed together with its region. No gateway with such a connection is a
+// rival, so a near one that lacks the room's owner cannot win every race.
+func (d *Dialer) listRivals(attempt uint32) (rivals []string) {
+	count := firstRivalCount
+	if attempt > 1 {
+		count = RedialRivalCount
+	}
+	openURLs := d.listOpenURLs()
+	if !d.PrefersNearest || attempt > 1 && len(openURLs) == 0 {
+		return nil
+	}
+	for offset := 1; offset < len(d.URLs) && len(rivals) < count; offset++ {
+		if url := d.GetURL(attempt + uint32(offset)); !slices.Contains(openURLs, url) {
+			rivals = append(rivals, url)
+		}
+	}
+	return rivals
+}
+
+func (d *Dialer) listOpenURLs() []string {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return slices.Clone(d.openURLs)
+}
+
+// markOpen records a connection to url until ctx ends.
+func (d *Dialer) markOpen(ctx context.Context, url string) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.openURLs = append(d.openURLs, url)
+	context.AfterFunc(ctx, func() {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		index := slices.Index(d.openURLs, url)
+		d.openURLs = slices.Delete(d.openURLs, index, index+1)
+	})
+}
+
+// dialAttempt dials the URL of attempt, and its rivals after HeadStart. It returns the first socket to open, or the
+// failure of that URL if it comes earlier. The other sockets carry no message, and only rank their gateways.
+func (d *Dialer) dialAttempt(ctx context.Context, attempt uint32) dialResult {
+	url, rivals := d.GetURL(attempt), d.listRivals(attempt)
+	if len(rivals) == 0 {
+		return d.dialURL(ctx, url)
+	}
+	results, winner := make(chan dialResult, 1+len(rivals)), make(chan dialResult, 1)
 	// The end of raceCtx does not close a socket that has opened.
 	raceCtx, cancel := context.WithTimeout(ctx, HeadStart+raceTimeout)
-	go func() { results <- d.dialURL(raceCtx, urls[0]) }()
+	go func() { results <- d.dialURL(raceCtx, url) }()
 	select {
 	case result := <-results:
 		cancel()
 		return result
 	case <-time.After(HeadStart):
 	}
-	for _, url := range urls[1:] {
-		go func() { results <- d.dialURL(raceCtx, url) }()
+	for _, rival := range rivals {
+		go func() { results <- d.dialURL(raceCtx, rival) }()
 	}
 	go func() {
 		defer cancel()
-		isDecided := false
-		for range urls {
+		isDecided, nextAttempt := false, attempt
+		for range 1 + len(rivals) {
 			result := <-results
 			if result.err == nil {
-				d.recordOpen(result.url)
+				d.assignURL(nextAttempt, result.url)
+				nextAttempt++
 			}
-			if !isDecided && (result.err == nil || result.url == urls[0]) {
+			if !isDecided && (result.err == nil || result.url == url) {
 				isDecided = true
 				winner <- result
 			} else if result.err == nil {
@@ -59,12 +105,10 @@ func (d *Dialer) dialNearest(ctx context.Context, urls []string) dialResult {
 	return <-winner
 }
 
-// recordOpen moves url ahead of the gateways that have not answered the race yet.
-func (d *Dialer) recordOpen(url string) {
+// assignURL exchanges url with the URL of attempt.
+func (d *Dialer) assignURL(attempt uint32, url string) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if index := slices.Index(d.urlOrder[d.rankedCount:], url); index >= 0 {
-		d.urlOrder = slices.Insert(slices.Delete(d.urlOrder, d.rankedCount+index, d.rankedCount+index+1), d.rankedCount, url)
-		d.rankedCount++
-	}
+	i, j := int(attempt-1)%len(d.urlOrder), slices.Index(d.urlOrder, url)
+	d.urlOrder[i], d.urlOrder[j] = d.urlOrder[j], d.urlOrder[i]
 }

@@ -3,6 +3,7 @@ package wsdialer
 import (
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 	"time"
 
@@ -46,9 +47,22 @@ func TestFirstAttemptTakesTheGatewayThatOpensFirst(t *testing.T) {
 	case <-time.After(time.Minute):
 		t.Fatal("no gateway has received the message")
 	}
-	for index, expected := range []string{urls[0], urls[1], urls[2]} {
-		if actual := dialer.GetURL(uint32(index + 2)); actual != expected {
-			t.Errorf("attempt %d: expected %s, actual %s", index+2, expected, actual)
+	if actual := dialer.GetURL(1); actual != urls[2] {
+		t.Errorf("first URL of the cycle: expected %s, actual %s", urls[2], actual)
+	}
+}
+
+func TestRedialHasRivalsOnlyWhileAConnectionIsOpen(t *testing.T) {
+	dialer := &Dialer{URLs: []string{"a", "b", "c", "d", "e"}, KeepsOrder: true, PrefersNearest: true}
+	checkRivals := func(attempt uint32, expected ...string) {
+		t.Helper()
+		if actual := dialer.listRivals(attempt); !slices.Equal(actual, expected) {
+			t.Errorf("rivals of attempt %d: expected %v, actual %v", attempt, expected, actual)
 		}
 	}
+	checkRivals(1, "b", "c", "d", "e")
+	checkRivals(2)
+	dialer.markOpen(t.Context(), "a")
+	checkRivals(2, "c", "d")
+	checkRivals(4, "e", "b")
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/json"
 	"math/rand/v2"
 	"net/netip"
@@ -21,13 +22,15 @@ import (
 type client struct {
 	// rankedGateways is the order of the attempts, if a race has changed it.
 	rankedGateways []*process
-	loop           *eventloop.Loop
-	inbox          []datagram
-	sim            *simulation
-	partition      *partition
-	member         *scenario.Participant
-	participant    *harness.Participant
-	random         *rand.Rand
+	// openGateways has an element for each signalling connection. It belongs to the control plane's phase.
+	openGateways []*process
+	loop         *eventloop.Loop
+	inbox        []datagram
+	sim          *simulation
+	partition    *partition
+	member       *scenario.Participant
+	participant  *harness.Participant
+	random       *rand.Rand
 	// index is the position in partition.clients.
 	index int
 	// transit is the uplink's propagation delay, but at least one window.
@@ -127,24 +130,35 @@ func (c *client) selectGateway(attempt uint32) *process {
 	return c.sim.gateways[(c.member.Index+int(attempt)*stride)%count]
 }
 
-// raceGateways models wsdialer.Dialer.PrefersNearest. If the member's first gateway is silent, the nearest
-// that answers takes its place, after the head start and a handshake.
-func (c *client) raceGateways() (winner *process, delay time.Duration) {
-	var answering, silent []*process
-	for _, index := range c.sim.plan.Scenario.Cluster.ListGateways(c.member) {
-		if gateway := c.sim.gateways[index]; canExchange(nil, gateway) && gateway.instance != nil && !gateway.instance.isPaused() {
-			answering = append(answering, gateway)
-		} else {
-			silent = append(silent, gateway)
-		}
+// raceGateways models wsdialer.Dialer.PrefersNearest. If the gateway of attempt is silent, the nearest
+// rival that answers takes its place, after the head start and a handshake.
+func (c *client) raceGateways(attempt uint32) (winner *process, delay time.Duration) {
+	isAnswering := func(gateway *process) bool {
+		return canExchange(nil, gateway) && gateway.instance != nil && !gateway.instance.isPaused()
 	}
-	first := c.selectGateway(1)
+	first, count := c.selectGateway(attempt), len(c.sim.gateways)
 	isRefusing := first.instance == nil && canExchange(nil, first)
-	if len(answering) == 0 || answering[0] == first || isRefusing {
+	if isAnswering(first) || isRefusing || attempt > 1 && len(c.openGateways) == 0 {
 		return first, 0
 	}
-	c.rankedGateways = append(answering, silent...)
-	return answering[0], wsdialer.HeadStart + 2*c.GetRoundTrip(1)
+	order := make([]*process, count)
+	for index := range order {
+		order[index] = c.selectGateway(uint32(index + 1))
+	}
+	index := int(attempt-1) % count
+	rivals := slices.DeleteFunc(slices.Concat(order[index+1:], order[:index]), func(gateway *process) bool {
+		return slices.Contains(c.openGateways, gateway)
+	})
+	if attempt > 1 {
+		rivals = rivals[:min(len(rivals), wsdialer.RedialRivalCount)]
+	}
+	if rivals = slices.DeleteFunc(rivals, func(gateway *process) bool { return !isAnswering(gateway) }); len(rivals) == 0 {
+		return first, 0
+	}
+	winner = slices.MinFunc(rivals, func(a, b *process) int { return cmp.Compare(c.getDistanceTo(a).delay, c.getDistanceTo(b).delay) })
+	order[slices.Index(order, winner)], order[index] = first, winner
+	c.rankedGateways = order
+	return winner, wsdialer.HeadStart + 2*c.GetRoundTrip(attempt)
 }
 
 // GetRoundTrip implements harness.DistantDialer.
@@ -157,9 +171,10 @@ func (c *client) Dial(attempt uint32, handler sdk.ConnectionHandler) sdk.Connect
 	connection, destination := &signallingConnection{client: c, handler: handler}, c.selectGateway(attempt)
 	c.postToControlPlane(func() {
 		var delay time.Duration
-		if attempt == 1 && len(c.sim.plan.Scenario.Cluster.Regions) > 0 {
-			destination, delay = c.raceGateways()
+		if len(c.sim.plan.Scenario.Cluster.Regions) > 0 {
+			destination, delay = c.raceGateways(attempt)
 		}
+		connection.destination, c.openGateways = destination, append(c.openGateways, destination)
 		connection.traceMessage("dials", []byte(destination.name))
 		connection.socket = c.sim.connect(c.getRouteTo(destination), delay, func(accepted *socket) {
 			connection.gateway = accepted.instance.gateway.Accept(gatewaySocket{connection})
@@ -178,7 +193,9 @@ type signallingConnection struct {
 	client  *client
 	handler sdk.ConnectionHandler
 	socket  *socket
-	gateway *gateway.Connection
+	// destination is nil once the client has closed the connection.
+	destination *process
+	gateway     *gateway.Connection
 }
 
 func (c *signallingConnection) Send(message *protocol.ClientMessage) {
@@ -189,7 +206,14 @@ func (c *signallingConnection) Send(message *protocol.ClientMessage) {
 	})
 }
 
-func (c *signallingConnection) Close() { c.client.postToControlPlane(func() { c.socket.close() }) }
+func (c *signallingConnection) Close() {
+	c.client.postToControlPlane(func() {
+		if index := slices.Index(c.client.openGateways, c.destination); index >= 0 {
+			c.client.openGateways, c.destination = slices.Delete(c.client.openGateways, index, index+1), nil
+		}
+		c.socket.close()
+	})
+}
 
 func (c *signallingConnection) traceMessage(label string, message []byte) {
 	if member, sim := c.client.member, c.client.sim; member.Room.Name == sim.options.TracedRoom {
