@@ -19,7 +19,7 @@ func TestTokenIsRenewedOnlyAfterALossOfTheStore(t *testing.T) {
 	issuer := &tokenIssuer{config: ParticipantConfig{
 		Environment: sdk.Environment{Loop: loop}, Keyring: keyring,
 		Member: &scenario.Participant{Identity: "ada", Room: &scenario.Room{Name: "room"}},
-		Plan: &scenario.Plan{Faults: []scenario.Fault{
+		Plan: &scenario.Plan{Scenario: &scenario.Scenario{}, Faults: []scenario.Fault{
 			{At: time.Second, Action: scenario.ActionKill}, {At: 10 * time.Second, Action: scenario.ActionWipe},
 		}},
 	}}
