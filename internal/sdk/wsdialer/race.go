@@ -12,10 +12,11 @@ import (
 const (
 	// HeadStart is how long an attempt's gateway has before its rivals are dialled too. A shorter one prefers
 	// a gateway that is only a little nearer, and costs more handshakes.
-	HeadStart = 150 * time.Millisecond
-	// firstRivalCount bounds the rivals of the first attempt, and RedialRivalCount those of a later one. The clients of
-	// a lost region redial together, so more would multiply the handshakes of the gateways that are left.
-	firstRivalCount, RedialRivalCount = 15, 2
+	HeadStart       = 150 * time.Millisecond
+	firstRivalCount = 15
+	// RedialRivalCount bounds the rivals of a later attempt. The clients of a lost region redial
+	// together, so more would multiply the handshakes of the gateways that are left.
+	RedialRivalCount = 2
 	// raceTimeout bounds the wait for the handshakes that lose.
 	raceTimeout = 3 * time.Second
 )

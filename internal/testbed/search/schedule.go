@@ -96,14 +96,14 @@ func (o Options) DrawSchedule(seed uint64) Schedule {
 		at = min(activeTime, at+drawDuration(random, drawOne(random, 100*time.Millisecond, time.Second, time.Second, 5*time.Second)))
 	}
 	schedule.drawEarlierClients(newRandom(clientStreamIndex))
+	if o.HasRegions {
+		schedule.drawRegions(newRandom(regionStreamIndex), faultTimes)
+	}
 	if o.IsSpread {
 		schedule.Cluster = addKey(schedule.Cluster, "section_size", drawOne(newRandom(sectionStreamIndex), "1", "2", "2"))
 	}
 	if o.HasRequests {
 		schedule.drawRequests(newRandom(requestStreamIndex), faultTimes)
-	}
-	if o.HasRegions {
-		schedule.drawRegions(newRandom(regionStreamIndex), faultTimes)
 	}
 	if o.HasLimitedCPU {
 		schedule.drawCPUShortage(newRandom(cpuStreamIndex))
