@@ -73,3 +73,8 @@ type SectionAnswer struct {
 	ID          uint64
 	Enforcement Enforcement
 }
+
+// MaySend reports whether the member has turned a source on, whether or not it is connected.
+func (s *MemberState) MaySend() bool {
+	return s.GetEffectiveRecord().Publishing != protocol.Publishing{} && !s.Record.IsSignallingOnly && !s.IsLeaving
+}

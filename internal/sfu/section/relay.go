@@ -17,7 +17,8 @@ func (s *Section) DescribeSenders(endpoint relay.Endpoint) relay.Section {
 	described := relay.Section{Endpoint: endpoint}
 	for m := range s.members.IterateValues() {
 		publishing := m.getExpectedSources()
-		described.HasSenders = described.HasSenders || publishing != protocol.Publishing{}
+		// The others could learn too late that a member has connected, so one that has yet to counts too.
+		described.HasSenders = described.HasSenders || m.state.MaySend()
 		if publishing.Camera || publishing.Screen {
 			described.VideoSenders = append(described.VideoSenders,
 				relay.VideoSender{MemberID: m.state.Record.ID, Publishing: publishing, HasOwnOutage: m.hasOwnOutage()})

@@ -149,10 +149,8 @@ func (h *Hub) updateDirectory() {
 			continue
 		}
 		state := s.state
-		if state.Owner.Address == "" {
-			// Nothing is known of its senders, so it must hold the watermarks.
-			state.HasSenders = s.hasPublisher()
-		}
+		// A member may start to send, and its section may fail, before the section has reported that.
+		state.HasSenders = state.HasSenders || s.hasPublisher()
 		directory.States = append(directory.States, state)
 	}
 	if len(directory.States) == 1 && h.directory == nil {

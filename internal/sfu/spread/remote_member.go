@@ -49,9 +49,12 @@ func (s *remoteSection) buildRoster() *wire.SectionRoster {
 }
 
 func (s *remoteSection) hasPublisher() bool {
-	return slices.ContainsFunc(s.members.ListValues(), func(m *remoteMember) bool {
-		return m.state.Record.Publishing != protocol.Publishing{} && !m.state.Record.IsSignallingOnly
-	})
+	for m := range s.members.IterateValues() {
+		if m.state.MaySend() {
+			return true
+		}
+	}
+	return false
 }
 
 func (m *remoteMember) Update() {
