@@ -8,6 +8,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/replication"
 	"github.com/curvato/steadycall/internal/sfu/room"
 	"github.com/curvato/steadycall/protocol"
@@ -28,51 +29,76 @@ func (h *Hub) AdmitMember(request *wire.Attach, admitLocally func() *protocol.Er
 	if replaced := writer.Staged.GetMember(writer.Staged.FindIdentity(request.Member.Identity)); replaced != nil {
 		return room.Admission{Section: replaced.Section}
 	}
-	if h.service.GetLimits == nil || h.prefersOwnSection(request.SizeHint) {
+	if h.service.GetLimits == nil || !h.IsNeeded() && h.fitsOneSection(request.SizeHint) {
 		return room.Admission{Refusal: admitLocally()}
 	}
-	sectionSize, isOpening := h.service.GetLimits().SectionSize, false
-	for s := range h.sections.IterateValues() {
-		isOpening = isOpening || s.isOpening()
-		if !s.isSilent(h.loop.Now(), lookupTimeout) && writer.Staged.GetSectionSize(s.index) < min(sectionSize, s.status.Capacity) {
-			writer.StageSection(s.index, true)
-			return room.Admission{Section: s.index}
+	// An empty region stands for any.
+	for _, region := range slices.Compact([]string{request.Member.Region, ""}) {
+		switch index, isFound := h.findSpace(region); {
+		case isFound && index == 0:
+			return room.Admission{Refusal: admitLocally()}
+		case isFound:
+			writer.StageSection(index, true)
+			return room.Admission{Section: index}
+		case slices.ContainsFunc(h.sections.ListValues(), (*remoteSection).isOpening) || h.openSection(region):
+			return room.Admission{IsDeferred: true}
 		}
-	}
-	if isOpening || h.openSection() {
-		return room.Admission{IsDeferred: true}
 	}
 	return room.Admission{Refusal: admitLocally()}
 }
 
-// prefersOwnSection reports whether the next member belongs in section 0. A small room on a full node does not
-// spread, since it can move as a whole.
-func (h *Hub) prefersOwnSection(sizeHint int) bool {
-	limits, count := h.service.GetLimits(), h.Roster.GetParticipantCount()
-	if h.sections.GetCount() > 0 {
-		return count < min(limits.SectionSize, h.GetCapacity())
+// findSpace returns the first section in region that admits a further member.
+func (h *Hub) findSpace(region string) (index int, isFound bool) {
+	size, staged := h.service.GetLimits().SectionSize, h.Roster.GetWriter().Staged
+	if isInRegion(h.service.Region, region) && staged.GetSectionSize(0) < min(size, h.GetCapacity()) {
+		return 0, true
 	}
-	return count < limits.SectionSize || max(sizeHint, count+1) <= limits.RoomSize && count < h.GetCapacity()
+	for s := range h.sections.IterateValues() {
+		if !s.isSilent(h.loop.Now(), lookupTimeout) && isInRegion(s.state.Region, region) &&
+			staged.GetSectionSize(s.index) < min(size, s.status.Capacity) {
+			return s.index, true
+		}
+	}
+	return 0, false
+}
+
+func isInRegion(actual, required string) bool { return required == "" || actual == required }
+
+// fitsOneSection reports whether a room with one section stays so with a further member. A small room on a full node
+// does not spread, since it can move as a whole.
+func (h *Hub) fitsOneSection(sizeHint int) bool {
+	limits, count := h.service.GetLimits(), h.Roster.GetParticipantCount()
+	return max(sizeHint, count+1) <= limits.RoomSize && (count < limits.SectionSize || count < h.GetCapacity())
 }
 
 // isOpening reports whether joins wait for the section's first message.
 func (s *remoteSection) isOpening() bool { return s.askedAddresses != nil && s.status == nil }
 
-func (h *Hub) openSection() (hasStarted bool) {
+func (h *Hub) openSection(region string) (hasStarted bool) {
 	index := 1
 	for h.sections.Get(index) != nil {
 		index++
 	}
-	return index < maxSectionCount && h.loop.Now() >= h.openRetryTime && h.getSection(index).askNextNode()
+	if index == maxSectionCount || h.loop.Now() < h.openRetryTimes[region] {
+		return false
+	}
+	s := h.getSection(index)
+	s.state.Region = region
+	return s.askNextNode()
 }
 
 // askNextNode has a peer claim the new section, or gives the section up.
 func (s *remoteSection) askNextNode() (hasAsked bool) {
 	h, size := s.hub, s.hub.service.GetLimits().SectionSize
-	address, freeCount := h.chooseNode(size, s.askedAddresses)
+	address, freeCount := h.chooseNode(size, func(address string) bool {
+		return !slices.Contains(s.askedAddresses, address) && isInRegion(h.service.Peers.GetRegion(address), s.state.Region)
+	})
 	if freeCount <= 0 || len(s.askedAddresses) == maxOpenAttempts {
 		h.sections.Delete(s.index)
-		h.openRetryTime = h.loop.Now().Add(openRetryInterval)
+		if h.openRetryTimes == nil {
+			h.openRetryTimes = map[string]eventloop.Time{}
+		}
+		h.openRetryTimes[s.state.Region] = h.loop.Now().Add(openRetryInterval)
 		return false
 	}
 	s.askedAddresses, s.lookupTime = append(s.askedAddresses, address), h.loop.Now()
@@ -83,8 +109,8 @@ func (s *remoteSection) askNextNode() (hasAsked bool) {
 	return true
 }
 
-// chooseNode returns the least loaded peer, apart from excluded, preferring those that have capacity for size members.
-func (h *Hub) chooseNode(size int, excluded []string) (address string, freeCount int) {
+// chooseNode returns the least loaded eligible peer, preferring those that have capacity for size members.
+func (h *Hub) chooseNode(size int, isEligible func(address string) bool) (address string, freeCount int) {
 	loads := map[string]wire.Load{}
 	node, _ := h.service.Peers.ChooseDestination(func(peer *liveness.Peer) float64 {
 		load := peer.Load
@@ -97,7 +123,7 @@ func (h *Hub) chooseNode(size int, excluded []string) (address string, freeCount
 			// Among equal peers, one that holds no other section fails more independently.
 			load.ReservedCount, load.InheritedCount = load.ReservedCount+1, load.InheritedCount-1
 		}
-		if loads[peer.Address] = load; slices.Contains(excluded, peer.Address) {
+		if loads[peer.Address] = load; !isEligible(peer.Address) {
 			return math.Inf(1)
 		}
 		return load.GetUsedShare(size) + float64(max(0, size-load.GetFreeCount()))
@@ -118,7 +144,7 @@ func (s *remoteSection) locateIfSilent() {
 	case s.isOpening():
 		s.retryOpening()
 	case s.isListed():
-		address, _ := h.chooseNode(s.members.GetCount(), nil)
+		address, _ := h.chooseNode(s.members.GetCount(), func(string) bool { return true })
 		s.lookupTime = now
 		h.service.Send(cmp.Or(address, h.service.Address), &wire.Envelope{Locate: &wire.Locate{
 			Room: s.getName(), LostEpoch: math.MaxUint32, IsAdmitted: true, MayBePartitioned: s.members.GetCount() > 0,

@@ -23,8 +23,8 @@ type Hub struct {
 	restrictions []*restriction
 	speakers     protocol.Speakers
 	lastRevision uint64
-	// openRetryTime is when a section may be opened again, after no node has taken one.
-	openRetryTime eventloop.Time
+	// openRetryTimes holds, by region, when a section may be opened again, after no node has taken one.
+	openRetryTimes map[string]eventloop.Time
 	// feedTimer is nil until the first feed.
 	feedTimer *eventloop.Timer
 }

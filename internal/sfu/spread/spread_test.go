@@ -59,6 +59,32 @@ func TestRoomOutgrowsItsNodeUntilTheClusterIsFull(t *testing.T) {
 	}
 }
 
+func TestMembersOfALargeRoomGetSectionsInTheirRegions(t *testing.T) {
+	t.Parallel()
+	regions := []string{"us", "eu", "asia"}
+	c := controltest.New(t, controltest.Options{
+		NodeCount: 9, GatewayCount: 3, MaxParticipants: 64, SpreadsRooms: true, Regions: regions,
+		RegionRoundTrips: map[[2]string]time.Duration{
+			{"us", "eu"}: 90 * time.Millisecond, {"us", "asia"}: 150 * time.Millisecond, {"eu", "asia"}: 220 * time.Millisecond,
+		},
+	})
+	c.Loop.RunFor(3 * time.Second)
+	var clients []*client
+	for index := range 90 {
+		added := c.NewClient(room)
+		added.Claims.Region, added.Claims.SizeHint = regions[index%len(regions)], 90
+		clients = append(clients, added.Start())
+		c.Loop.RunFor(100 * time.Millisecond)
+	}
+	waitForMedia(c, 5*time.Second, clients)
+	for _, client := range clients {
+		if actual := client.GetMediaNode().Region; actual != client.Claims.Region {
+			t.Fatalf("%s has its media in region %s, expected %s", client.Claims.Identity, actual, client.Claims.Region)
+		}
+	}
+	checkNoRejoin(t, clients)
+}
+
 func TestSectionsKeepTheirSessionsThroughFaultsAndDrains(t *testing.T) {
 	t.Parallel()
 	for name, applyFault := range map[string]func(*process){
