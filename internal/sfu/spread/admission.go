@@ -103,10 +103,27 @@ func (s *remoteSection) askNextNode() (hasAsked bool) {
 	}
 	s.askedAddresses, s.lookupTime = append(s.askedAddresses, address), h.loop.Now()
 	h.Logger.Info("section opening", "section", s.index, "address", address)
-	// A new name has no owner, and any other owner must answer for itself.
-	locate := &wire.Locate{Room: s.getName(), LostEpoch: math.MaxUint32, SizeHint: min(size, freeCount)}
-	h.service.Send(address, &wire.Envelope{Locate: locate})
+	// The header of an earlier section with this index may name an owner that is gone.
+	s.sendLocate(address, &wire.Locate{SizeHint: min(size, freeCount)}, len(s.askedAddresses) > 1)
 	return true
+}
+
+// sendLocate has the node at address claim the section if it has no owner. If isOwnerDoubted, that node also claims it
+// from holders that do not answer. That ends their sessions, so a commit first shows that the section has no member.
+func (s *remoteSection) sendLocate(address string, locate *wire.Locate, isOwnerDoubted bool) {
+	h, writer := s.hub, s.hub.Roster.GetWriter()
+	if locate.Room = s.getName(); !isOwnerDoubted {
+		h.service.Send(address, &wire.Envelope{Locate: locate})
+		return
+	}
+	lookupTime := s.lookupTime
+	writer.StageHeader()
+	writer.RunAfterCommit(func() {
+		if !h.isClosed && s.lookupTime == lookupTime && writer.Staged.GetSectionSize(s.index) == 0 {
+			locate.LostEpoch = math.MaxUint32
+			h.service.Send(address, &wire.Envelope{Locate: locate})
+		}
+	})
 }
 
 // chooseNode returns the least loaded eligible peer, preferring those that have capacity for size members.
@@ -134,8 +151,7 @@ func (h *Hub) chooseNode(size int, isEligible func(address string) bool) (addres
 	return node.Address, loads[node.Address].GetFreeCount()
 }
 
-// locateIfSilent has a peer look for the owner of a section, or claim it. Only the reports of a section's own clients
-// justify a claim from holders that are merely silent.
+// locateIfSilent has a peer look for the owner of a section. One that has members is recovered by their gateways.
 func (s *remoteSection) locateIfSilent() {
 	h, now := s.hub, s.hub.loop.Now()
 	isUnknown := s.state.Owner.Address == "" && s.lookupTime == 0
@@ -146,9 +162,7 @@ func (s *remoteSection) locateIfSilent() {
 	case s.isListed():
 		address, _ := h.chooseNode(s.members.GetCount(), func(string) bool { return true })
 		s.lookupTime = now
-		h.service.Send(cmp.Or(address, h.service.Address), &wire.Envelope{Locate: &wire.Locate{
-			Room: s.getName(), LostEpoch: math.MaxUint32, IsAdmitted: true, MayBePartitioned: s.members.GetCount() > 0,
-		}})
+		s.sendLocate(cmp.Or(address, h.service.Address), &wire.Locate{IsAdmitted: true}, s.members.GetCount() == 0)
 	}
 }
 

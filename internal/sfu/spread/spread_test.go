@@ -113,6 +113,28 @@ func TestSectionsKeepTheirSessionsThroughFaultsAndDrains(t *testing.T) {
 	}
 }
 
+// A lookup that doubts the owner claims the section if the holders' connections fail, as they do after an isolation.
+func TestWriterDoubtsNoOwnerOfASectionWithMembers(t *testing.T) {
+	t.Parallel()
+	c, clients := startRoom(t, controltest.Options{NodeCount: 9})
+	writer, lookupCount := getOwner(c, 0), 0
+	c.ObserveEnvelope = func(source, _ *process, envelope *wire.Envelope) {
+		if source == writer && envelope.Locate != nil {
+			if lookupCount++; envelope.Locate.LostEpoch != 0 {
+				t.Fatalf("the writer has sent %+v, expected LostEpoch 0", envelope.Locate)
+			}
+		}
+	}
+	writer.SetBlockedPeers(getOwner(c, 1), getOwner(c, 2))
+	c.Loop.RunFor(3 * time.Second)
+	writer.SetBlockedPeers()
+	if lookupCount == 0 {
+		t.Fatal("the writer has not looked for its silent sections")
+	}
+	checkRoomWorks(t, c, clients)
+	checkNoRejoin(t, clients)
+}
+
 func TestSectionThatLosesAllHoldersIsRecovered(t *testing.T) {
 	t.Parallel()
 	for index := range 2 {
