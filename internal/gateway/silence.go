@@ -55,10 +55,13 @@ func (r *route) reportIfSilent() {
 // clients together, so that one client's own outage moves no room. The standbys are in the store, which may be unreachable, so every node is told.
 func (g *Gateway) reportSilentRooms() {
 	var routes []*route
-	var names []string
+	var names, owners []string
 	for _, link := range g.linkList {
 		if !link.peer.IsDown(nodeTimeout / 2) {
 			continue
+		}
+		if link.routes.GetCount() > 0 {
+			owners = append(owners, link.peer.Address)
 		}
 		for _, r := range link.routes.ListValues() {
 			routes, names = append(routes, r), append(names, r.room)
@@ -67,10 +70,10 @@ func (g *Gateway) reportSilentRooms() {
 	// A client that has come from a failed gateway has a route without an owner while the store is down.
 	for _, name := range slices.Sorted(maps.Keys(g.routes)) {
 		if r, link := g.routes[name], g.roomOwners[name]; r.owner.Address == "" && link != nil && link.peer.IsDown(nodeTimeout/2) {
-			routes, names = append(routes, r), append(names, name)
+			routes, names, owners = append(routes, r), append(names, name), append(owners, link.peer.Address)
 		}
 	}
 	if hasLostMedia(routes...) {
-		g.sendToLiveNodes(&wire.Envelope{SilentRooms: names})
+		g.sendToLiveNodes(&wire.Envelope{SilentRooms: names, SilentOwners: owners})
 	}
 }

@@ -30,7 +30,8 @@ type Envelope struct {
 	IsDirectoryRequest bool
 	Directory          *Directory
 	// SilentRooms names rooms whose owner a gateway cannot reach, and whose clients there have lost their media.
-	SilentRooms []string
+	// SilentOwners comes with it, and has the addresses of those owners.
+	SilentRooms, SilentOwners []string
 
 	Attach   *Attach
 	Attached *Attached

@@ -18,6 +18,7 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 	case envelope.HeartbeatReply != nil:
 		n.monitor.HandleReply(address, envelope.HeartbeatReply)
 		n.measureDistance(address, envelope.HeartbeatReply)
+		n.cluster.RecordRegionReply(address, envelope.HeartbeatReply.SendTime)
 		n.mergePeerStatus(address, envelope.HeartbeatReply.Store)
 		n.handlePeerReply(address, envelope.HeartbeatReply.Load)
 	case envelope.InterimReply != nil:
@@ -45,7 +46,7 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 	case envelope.IsDirectoryRequest:
 		n.sendDirectory(address)
 	case envelope.SilentRooms != nil:
-		n.handleSilentRooms(envelope.SilentRooms)
+		n.handleSilentRooms(envelope.SilentRooms, envelope.SilentOwners)
 	case envelope.Holding != nil:
 		if hasLookup := n.lookups.HandleHolding(address, envelope.Holding); !hasLookup {
 			n.scanner.HandleHolding(address, envelope.Holding)

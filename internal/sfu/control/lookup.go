@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/curvato/steadycall/internal/cluster/liveness"
+	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/media/profile"
@@ -60,6 +61,16 @@ func (h roomHolder) NewGrant(epoch profile.Epoch) roster.Grant { return h.node.n
 
 func (h roomHolder) CanClaim(isLastResort bool) bool {
 	return h.node.hasRegistered && (h.node.drain == nil || isLastResort)
+}
+
+func (h roomHolder) MayServeBeyondPartition(owner roster.Grant, hasWaitingClient bool) bool {
+	n, record := h.node, h.node.registry.GetRecord(owner.Address)
+	if record == nil || record.Region == n.self.Region || record.Incarnation != owner.Incarnation ||
+		record.State == registry.StateRetired {
+		return false
+	}
+	isSilent := n.isRegionCutOff(record.Region) || n.cluster.IsRegionSilent(record.Region)
+	return isSilent && (!hasWaitingClient || !n.cluster.IsRegionLost(record.Region))
 }
 
 func (h roomHolder) ReserveCapacity(sizeHint int) (expectedCount int, refusal *protocol.Error) {

@@ -165,7 +165,7 @@ func New(config Config) *Node {
 	n.registry = registry.WatchCell(n.store, n.logger, config.Address, n.handleRegistryChange)
 	n.cluster = &detector.Cluster{
 		Loop: n.loop, Monitor: n.monitor, Network: config.Network, Registry: n.registry, Random: config.Random,
-		Zone: config.Zone, ListGateways: n.gateways.Describe,
+		Region: config.Region, Zone: config.Zone, ListGateways: n.gateways.Describe,
 	}
 	n.sections = section.NewService(section.Config{
 		Loop: n.loop, Random: config.Random, Candidates: config.Candidates, Fingerprint: config.Fingerprint,

@@ -99,12 +99,13 @@ func (s *standbyRoom) handleClientResponse(id protocol.MemberID) {
 }
 
 // handleSilentRooms takes a gateway's report that the clients of these rooms' owner have lost their media.
-func (n *Node) handleSilentRooms(names []string) {
+func (n *Node) handleSilentRooms(names, owners []string) {
 	n.lookups.HandleMediaLoss(names)
+	n.cluster.RecordSilentOwners(owners)
 	if slices.ContainsFunc(names, func(name string) bool { return n.getKnownOwner(name).Address != "" }) {
 		n.cluster.RecordClientSilence()
-		n.checkOwners()
 	}
+	n.checkOwners()
 }
 
 // HasOpenSession implements detector.Clients.

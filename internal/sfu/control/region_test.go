@@ -152,6 +152,9 @@ func TestDrainKeepsARoomInItsRegion(t *testing.T) {
 func TestRoomsSurviveTheLossOfTheirRegionAndReturn(t *testing.T) {
 	c := newRegionalCluster(t, 2, 0)
 	clients := slices.Concat(joinFromRegions(c, "lost", "eu", "eu"), joinFromRegions(c, "other", "us", "us"))
+	for _, client := range clients {
+		client.ReportsSilence = true
+	}
 	c.Loop.RunFor(3 * time.Second)
 	for _, process := range c.ListRegionProcesses("eu") {
 		process.Kill()

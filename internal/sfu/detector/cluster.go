@@ -16,6 +16,8 @@ import (
 type Registry interface {
 	GetNode(address string) *registry.Node
 	ListNodes() []*registry.Node
+	// GetRecord also returns a node that has been deactivated.
+	GetRecord(address string) *registry.Node
 }
 
 // Gateway is the state of this node's link to one gateway.
@@ -36,7 +38,8 @@ type Cluster struct {
 	Network  wire.Network
 	Registry Registry
 	Random   *rand.Rand
-	Zone     string
+	// Region is empty in a cluster without regions.
+	Region, Zone string
 	// ListGateways returns the gateways in address order.
 	ListGateways func() []Gateway
 
@@ -46,6 +49,8 @@ type Cluster struct {
 	backoffEndTime eventloop.RunningTime
 	// clientSilenceTime is that of the latest RecordClientSilence.
 	clientSilenceTime eventloop.Time
+	// regionLossTimes holds, by region, the time of the latest RecordSilentOwners.
+	regionLossTimes map[string]eventloop.Time
 }
 
 // RecordInput notes a message from any process.

@@ -48,7 +48,10 @@ type OwnerWatch struct {
 	replicas  sorted.Map[string, *Replica]
 	startTime eventloop.Time
 
-	inquiryTime eventloop.Time
+	// suspicionTime is when the witnesses were first asked in the present silence, or 0, and inquiryTime when they last were.
+	suspicionTime, inquiryTime eventloop.Time
+	// regionVerdictTime is the request time of the latest verdict of a node in the owner's region.
+	regionVerdictTime eventloop.Time
 	// These are the first and the latest client check during the owner's media silence, and when
 	// the responses sufficed, or 0.
 	silenceCheckStartTime, silenceCheckTime, silenceResponseTime eventloop.Time
@@ -93,6 +96,9 @@ func (w *OwnerWatch) HandleWitnessReply(witness string, reply *wire.WitnessReply
 	if w.cluster.getZone(witness) != w.cluster.Zone {
 		w.majorityTime = max(w.majorityTime, reply.Request.RequestTime)
 	}
+	if w.cluster.getRegion(witness) == w.getRegion() && reply.Verdict != wire.VerdictAlive {
+		w.regionVerdictTime = max(w.regionVerdictTime, reply.Request.RequestTime)
+	}
 	w.verdictTimes[reply.Verdict] = max(w.verdictTimes[reply.Verdict], reply.Request.RequestTime)
 }
 
@@ -118,7 +124,7 @@ func (w *OwnerWatch) Advance(store StoreState) iter.Seq2[mediaplane.RoomKey, Ver
 func (w *OwnerWatch) collectEvidence() ownerEvidence {
 	isSuspected := w.peer.IsDown(InquiryDelay)
 	if !isSuspected {
-		w.doubtTime = 0
+		w.doubtTime, w.suspicionTime = 0, 0
 	}
 	if isSuspected && w.cluster.Loop.Now().Sub(w.inquiryTime) >= inquiryInterval {
 		w.askWitnesses()

@@ -29,6 +29,12 @@ type outage struct {
 	isConnectionClosed, isStoreDown               bool
 	areClientsUnreachable, hasNoMedia             bool
 	isSecond, isDamped, isOnlyOneGatewayAnswering bool
+	// isRemote puts the owner and the other standby into another region. isRegionSilent makes the latter fail too.
+	isRemote, isRegionSilent bool
+	// silentOwner is named in a gateway's report of lost media, 400 ms after the fault.
+	silentOwner string
+	// isStarved means that this node has just had three stalls of 300 ms.
+	isStarved bool
 }
 
 // fixture is a standby in one of three zones. It answers the probes of its watch 1 ms later.
@@ -48,7 +54,13 @@ func (f *fixture) HasOpenSession() bool     { return !f.hasNoMedia }
 func (f *fixture) HasCheckableClient() bool { return !f.hasNoMedia }
 
 func (f *fixture) ListNodes() []*registry.Node {
-	return []*registry.Node{{Address: "owner", Zone: "a"}, {Address: "standby", Zone: "b"}, {Address: "other", Zone: "c"}}
+	var region string
+	if f.isRemote {
+		region = "remote"
+	}
+	return []*registry.Node{
+		{Address: "owner", Zone: "a", Region: region}, {Address: "standby", Zone: "b"}, {Address: "other", Zone: "c", Region: region},
+	}
 }
 
 func (f *fixture) GetNode(address string) *registry.Node {
@@ -57,6 +69,8 @@ func (f *fixture) GetNode(address string) *registry.Node {
 	}
 	return nil
 }
+
+func (f *fixture) GetRecord(address string) *registry.Node { return f.GetNode(address) }
 
 func (f *fixture) listGateways() (gateways []detector.Gateway) {
 	for _, address := range []string{"first", "second"} {
@@ -67,7 +81,8 @@ func (f *fixture) listGateways() (gateways []detector.Gateway) {
 
 func (f *fixture) Send(address string, envelope *wire.Envelope) {
 	switch {
-	case envelope.Heartbeat != nil && !f.isOwnerDown:
+	case f.isOwnerDown && (address == "owner" || address == "other" && f.isRegionSilent):
+	case envelope.Heartbeat != nil:
 		f.runSoon(func() {
 			f.cluster.Monitor.HandleReply(address, &wire.HeartbeatReply{SendTime: envelope.Heartbeat.SendTime, Incarnation: 1})
 		})
@@ -79,7 +94,9 @@ func (f *fixture) Send(address string, envelope *wire.Envelope) {
 		}
 		f.loop.RunAfter(delay, func() {
 			f.runSoon(func() {
-				f.verdicts[address].HandleReply(reply)
+				if verdicts := f.verdicts[address]; verdicts != nil {
+					verdicts.HandleReply(reply)
+				}
 				f.watch.HandleWitnessReply(address, reply)
 			})
 		})
@@ -118,6 +135,9 @@ func newFixture(conditions outage) *fixture {
 			}
 		},
 	})
+	if f.isRemote {
+		monitor.Watch("other", liveness.TickInterval, 0)
+	}
 	f.replica = detector.NewReplica(mediaplane.RoomKey{Name: "room", Epoch: standbyGrant.Epoch}, f)
 	f.watch.AddReplica(f.replica, ownerGrant)
 	message := &wire.Replication{IsDamped: f.isDamped}
@@ -136,10 +156,24 @@ func TestVerdictOnAnOwnerThatStopsAnswering(t *testing.T) {
 		expected                       detector.Verdict
 		minDelayMillis, maxDelayMillis int64
 	}{
-		"exit":                     {outage{witnessVerdict: closed, isConnectionClosed: true}, detector.TakeOver, 0, 50},
-		"hang":                     {outage{witnessVerdict: silent}, detector.TakeOver, 200, 300},
-		"hang in a damped room":    {outage{witnessVerdict: silent, isDamped: true}, detector.TakeOver, 450, 550},
-		"hang, as second standby":  {outage{witnessVerdict: silent, isSecond: true}, detector.TakeOver, 350, 450},
+		"exit":                                  {outage{witnessVerdict: closed, isConnectionClosed: true}, detector.TakeOver, 0, 50},
+		"hang":                                  {outage{witnessVerdict: silent}, detector.TakeOver, 200, 300},
+		"hang in a damped room":                 {outage{witnessVerdict: silent, isDamped: true}, detector.TakeOver, 450, 550},
+		"hang, as second standby":               {outage{witnessVerdict: silent, isSecond: true}, detector.TakeOver, 350, 450},
+		"hang, on a starved standby":            {outage{witnessVerdict: silent, isStarved: true}, detector.TakeOver, 800, 900},
+		"exit, on a starved standby":            {outage{witnessVerdict: closed, isConnectionClosed: true, isStarved: true}, detector.TakeOver, 0, 50},
+		"hang that the owner's region confirms": {outage{witnessVerdict: silent, isRemote: true}, detector.TakeOver, 200, 300},
+		"silent region":                         {outage{witnessVerdict: silent, isRemote: true, isRegionSilent: true}, detector.Close, 2950, 3050},
+		"region that resets its connections": {
+			outage{witnessVerdict: closed, isConnectionClosed: true, isRemote: true, isRegionSilent: true}, detector.Close, 2950, 3050,
+		},
+		"silent region whose clients lose their media": {
+			outage{witnessVerdict: silent, isSecond: true, isRemote: true, isRegionSilent: true, silentOwner: "other"},
+			detector.TakeOver, 400, 450,
+		},
+		"silent region, and lost media elsewhere": {
+			outage{witnessVerdict: silent, isRemote: true, isRegionSilent: true, silentOwner: "standby"}, detector.Close, 2950, 3050,
+		},
 		"a witness reaches it":     {outage{witnessVerdict: wire.VerdictAlive}, detector.Close, 2950, 3050},
 		"no witness answers":       {outage{}, detector.Close, 2950, 3050},
 		"no client answers":        {outage{witnessVerdict: silent, areClientsUnreachable: true}, detector.Close, 2950, 3050},
@@ -154,6 +188,17 @@ func TestVerdictOnAnOwnerThatStopsAnswering(t *testing.T) {
 	} {
 		f := newFixture(test.outage)
 		f.loop.RunFor(510 * time.Millisecond)
+		for index := 0; f.isStarved && index < 3; index++ {
+			f.cluster.Monitor.RecordLag(300 * time.Millisecond)
+			f.loop.RunFor(300 * time.Millisecond)
+			f.replica.HandleReplication(&wire.Replication{})
+		}
+		if f.silentOwner != "" {
+			f.loop.RunAfter(400*time.Millisecond, func() {
+				f.cluster.RecordClientSilence()
+				f.cluster.RecordSilentOwners([]string{f.silentOwner})
+			})
+		}
 		failureTime := f.loop.Now()
 		if f.isOwnerDown = true; f.isConnectionClosed {
 			f.cluster.Monitor.HandleDisconnect("owner")

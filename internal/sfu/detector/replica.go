@@ -60,7 +60,7 @@ func (r *Replica) advance(evidence ownerEvidence, store StoreState) Verdict {
 	hasRestarted := peer.AnsweredTime > r.openTime && peer.Incarnation != r.owner.Incarnation
 	isCertain := evidence.isDead || hasRestarted || evidence.hasLostClients
 	isSilent := evidence.silence >= r.getSuspicionTimeout()+w.cluster.Monitor.GetStarvationDelay()
-	hasFailed := isCertain || isSilent && w.isRecent(w.cluster.clientSilenceTime)
+	hasFailed := isCertain || isSilent && w.hasClientReport()
 	if isSilent && !hasFailed {
 		w.advanceContactProof()
 		hasFailed = w.hasContactProof()
@@ -70,6 +70,9 @@ func (r *Replica) advance(evidence ownerEvidence, store StoreState) Verdict {
 	if hasFailed && needsProof {
 		w.requestExclusionProof()
 		hasFailed = w.hasExclusionProof()
+	}
+	if hasFailed && !hasRestarted && !evidence.hasLostClients && !needsProof {
+		hasFailed = !w.mayBeBeyondPartition()
 	}
 	r.updateFailureTime(hasFailed)
 	if hasFailed && r.hasTurn() && (isCertain || r.canReachClients()) {
@@ -107,6 +110,9 @@ func (r *Replica) isSnapshotAwaited() bool {
 
 // getSuccessionDelay allows a first standby that may be alive its later verdicts, and the path of its announcement.
 func (r *Replica) getSuccessionDelay() time.Duration {
+	if r.watch.isLostWithRegion(r.otherStandby.Address) {
+		return 0
+	}
 	monitor := r.watch.cluster.Monitor
 	if first := monitor.GetPeer(r.otherStandby.Address); first != nil && r.watch.hasFailedWithOwner(first) {
 		return successionDelay

@@ -1,6 +1,7 @@
 package detector
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
@@ -21,7 +22,8 @@ const (
 func (w *OwnerWatch) askWitnesses() {
 	c := w.cluster
 	w.inquiryTime = c.Loop.Now()
-	var gateways, nearPeers, thirdZonePeers []string
+	w.suspicionTime = cmp.Or(w.suspicionTime, w.inquiryTime)
+	var gateways, nearPeers, thirdZonePeers, regionPeers []string
 	for _, gateway := range c.ListGateways() {
 		if !gateway.IsBroken && c.Monitor.GetRunningTime().Sub(gateway.ReceiveTime) < EvidenceLifetime {
 			gateways = append(gateways, gateway.Address)
@@ -30,6 +32,8 @@ func (w *OwnerWatch) askWitnesses() {
 	for _, peer := range c.Monitor.ListPeers() {
 		switch zone := c.getZone(peer.Address); {
 		case peer == w.peer || !peer.IsUp(SuspicionTimeout):
+		case w.getRegion() != c.Region && c.getRegion(peer.Address) == w.getRegion():
+			regionPeers = append(regionPeers, peer.Address)
 		case zone == c.Zone || zone == c.getZone(w.peer.Address):
 			nearPeers = append(nearPeers, peer.Address)
 		default:
@@ -55,6 +59,7 @@ func (w *OwnerWatch) askWitnesses() {
 	askRandom(gateways, gatewayWitnessCount)
 	askRandom(nearPeers, witnessCount)
 	askRandom(thirdZonePeers, witnessCount)
+	askRandom(regionPeers, witnessCount)
 	w.probeFirstStandbys()
 }
 

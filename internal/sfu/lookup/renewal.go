@@ -83,6 +83,11 @@ func (l *lookup) claimUnlessRenewed() {
 		l.claimRoom()
 		return
 	}
+	// Such an owner may have no store in which to renew its key.
+	if l.Holder.MayServeBeyondPartition(owner, len(l.gateways) > 0) {
+		l.finish(wire.Location{Owner: owner})
+		return
+	}
 	startTime := l.Monitor.GetRunningTime()
 	var firstRevision int64
 	var readRenewal func()

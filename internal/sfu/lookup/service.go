@@ -28,6 +28,8 @@ type Holder interface {
 	GetKnownOwner(room string) roster.Grant
 	// CanClaim reports whether the node takes rooms. isLastResort means that the room has members, and all nodes drain.
 	CanClaim(isLastResort bool) bool
+	// MayServeBeyondPartition reports whether owner's whole region is silent, and may only be cut off from this one.
+	MayServeBeyondPartition(owner roster.Grant, hasWaitingClient bool) bool
 	// ReserveCapacity admits a new room. Unless it refuses, ReleaseCapacity follows when the claim has ended.
 	ReserveCapacity(sizeHint int) (expectedCount int, refusal *protocol.Error)
 	ReleaseCapacity(expectedCount int)

@@ -24,7 +24,9 @@ type testNode struct {
 	mayLackRoom bool
 }
 
-func (n *testNode) GetKnownOwner(string) roster.Grant          { return roster.Grant{} }
+func (n *testNode) GetKnownOwner(string) roster.Grant             { return roster.Grant{} }
+func (*testNode) MayServeBeyondPartition(roster.Grant, bool) bool { return false }
+
 func (n *testNode) CanClaim(bool) bool                         { return true }
 func (n *testNode) ReserveCapacity(int) (int, *protocol.Error) { return 1, nil }
 func (n *testNode) ReleaseCapacity(int)                        {}

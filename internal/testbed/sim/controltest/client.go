@@ -18,6 +18,8 @@ const (
 	signallingTimeout  = 3 * time.Second
 	// TokenLifetime is that of each Client's access token.
 	TokenLifetime = time.Minute
+	// silenceReportDelay is that of the SDKs.
+	silenceReportDelay = 300 * time.Millisecond
 )
 
 // Client follows the protocol as an SDK does, and fails the test on a gap in the
@@ -30,6 +32,8 @@ type Client struct {
 	AnswerDelay time.Duration
 	// SilenceTimeout, if it is positive, is the time without media after which the client asks to rejoin.
 	SilenceTimeout time.Duration
+	// ReportsSilence makes it tell its gateway after silenceReportDelay without media, as the SDKs do.
+	ReportsSilence bool
 	// IsOffline drops the client's signalling and media.
 	IsOffline bool
 	// IsSignallingBlocked drops only its signalling.
@@ -247,6 +251,8 @@ func (c *Client) runTick() {
 		c.connect()
 	case c.SilenceTimeout > 0 && c.epoch != 0 && now.Sub(c.mediaTime) > c.SilenceTimeout:
 		c.socket.Send(protocol.ClientMessage{Rejoin: &protocol.Rejoin{SessionID: c.offer.SessionID}})
+	case c.ReportsSilence && c.epoch != 0 && now.Sub(c.mediaTime) > silenceReportDelay:
+		c.socket.Send(protocol.ClientMessage{Ping: &protocol.Ping{IsMediaSilent: true}})
 	case now.Sub(c.heardTime) > time.Second/2:
 		c.socket.Send(protocol.ClientMessage{Ping: &protocol.Ping{}})
 	}

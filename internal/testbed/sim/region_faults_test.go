@@ -1,0 +1,26 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+)
+
+const regionFaultScenario = `{duration: 24s, links: {good: ` + goodLink + `},
+cluster: {regions: {us: 2, eu: 2, in: 2}, zones: 2, region_rtt: {us-eu: 90ms, eu-in: 140ms, us-in: 200ms}},
+rooms: [{count: 12, size: 4, cameras: 0, spanning: 50%%, links: good, join: {over: 2s}}],
+faults: [{at: 9s, action: %s, target: "region:eu", recover_after: 10s}]}`
+
+func TestPartitionBetweenRegionsMovesNoRoom(t *testing.T) {
+	t.Parallel()
+	_, result := runHealthyScenario(t, fmt.Sprintf(regionFaultScenario, "isolate-peers"))
+	checkRange(t, "needless takeovers", float64(result.Failover.NeedlessTakeovers), 0, 0)
+	checkRange(t, "rejoins", float64(result.Failover.AllRejoins), 0, 0)
+}
+
+func TestFarStandbysTakeOverALostRegion(t *testing.T) {
+	t.Parallel()
+	_, result := runHealthyScenario(t, fmt.Sprintf(regionFaultScenario, "isolate"))
+	checkRange(t, "needless takeovers", float64(result.Failover.NeedlessTakeovers), 0, 0)
+	checkRange(t, "new sessions", float64(result.Failover.NewSessions), 0, 0)
+	checkRange(t, "longest audio gap, ms", *result.Failover.AudioGapMaxMillis, 1, 1500)
+}
