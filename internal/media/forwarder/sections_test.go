@@ -415,3 +415,19 @@ func TestFirstKeyframeReachesASectionThatHasNotHeardOfItsSender(t *testing.T) {
 		t.Errorf("expected the pictures of member %d from the first, actual %d of them", sender.id, len(pictures))
 	}
 }
+
+func TestComfortNoiseDoesNotCross(t *testing.T) {
+	call := newSectionCall(t, "a", "a")
+	for range 20 {
+		client := call.selectSection(0).addClient(clientConfig{up: goodLink, down: goodLink})
+		client.participant.SetPublishing(protocol.Publishing{Microphone: true})
+		client.sender.SetPublishing(protocol.Publishing{Microphone: true})
+		call.loop.RunEvery(400*time.Millisecond, func() {
+			client.sender.SendAudio(&uplink.AudioFrame{CaptureTime: call.loop.Now(), Level: 70, Data: make([]byte, 8)})
+		})
+		call.loop.RunFor(20 * time.Millisecond)
+	}
+	level := uint8(68)
+	quiet := call.addSpeaker(&level, goodLink)
+	call.selectSection(1).addClient(clientConfig{up: goodLink, down: goodLink}).expectAudio(quiet.id)
+}

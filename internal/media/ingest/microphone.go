@@ -22,7 +22,9 @@ const (
 	// VoicePriority exceeds every loudness.
 	VoicePriority = silentLevel + 1
 	// HangoverTime keeps a source forwarded through the pauses within speech.
-	HangoverTime      = 500 * time.Millisecond
+	HangoverTime = 500 * time.Millisecond
+	// maxSustainedGap is well below the 400 ms between the frames of comfort noise.
+	maxSustainedGap   = 100 * time.Millisecond
 	maxAudioFrameSize = red.MaxBlockSize
 	// For initialQueuePeriod every frame may have waited in a queue that is older than the first, which no estimate shows.
 	initialQueuePeriod = time.Second
@@ -46,6 +48,8 @@ type Microphone struct {
 	// Loudness is the smoothed level in dB above silence, as of AudibleTime.
 	Loudness    float64
 	AudibleTime eventloop.Time
+	// sustainedTime is that of the latest speech, or of other sound that closely followed some.
+	sustainedTime eventloop.Time
 	// SpeechStart and SpeechTime bound the current or latest spell of speech.
 	SpeechStart eventloop.Time
 	SpeechTime  eventloop.Time
@@ -195,6 +199,9 @@ func (m *Microphone) updateLevel(now eventloop.Time, packet *rtppacket.Packet) {
 	if !m.IsPublished || level > audibleLevel {
 		return
 	}
+	if level <= profile.SpeechLevel || now.Sub(m.AudibleTime) < maxSustainedGap {
+		m.sustainedTime = now
+	}
 	loudness, previous := float64(silentLevel-level), m.GetLoudness(now)
 	m.Loudness, m.AudibleTime = max(loudness, previous+(loudness-previous)/16), now
 	if level <= profile.SpeechLevel {
@@ -208,6 +215,11 @@ func (m *Microphone) updateLevel(now eventloop.Time, packet *rtppacket.Packet) {
 
 // IsAudible reports whether the source is forwarded, which includes the pauses within speech.
 func (m *Microphone) IsAudible(now eventloop.Time) bool { return now.Sub(m.AudibleTime) < HangoverTime }
+
+// IsSustained is IsAudible, except for single frames below the level of speech, such as comfort noise.
+func (m *Microphone) IsSustained(now eventloop.Time) bool {
+	return now.Sub(m.sustainedTime) < HangoverTime
+}
 
 // IsActive reports whether the source has been audible within the last few packets.
 func (m *Microphone) IsActive(now eventloop.Time) bool {
