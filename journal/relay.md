@@ -59,3 +59,5 @@ The first two rows differ by less than their seeds do. The gap of seed 13 was 70
 - After a parent's failure the replayed burst began with the lowest layer, so the mirror took the upper one for stopped and needed a keyframe: a gap of 632 ms. A silence of all layers now stops none.
 - Two owners with one epoch shared a window of serial numbers, and the second's messages were dropped as duplicates. A timeout did not fix that, since filtered layers leave gaps which the second owner filled. Messages now carry a random incarnation.
 - A section asked for a camera only once control had named its section. That was after the sender's first keyframe, and doubled the stall of starting tiles: 0.124% against 0.063% on one node, for rooms of six in sections of two. Asking every section until then gave 0.068%.
+- Comfort noise at -70 dBov counted as audible, so most of 1,000 open microphones had a mirror in every partition. Only speech and sustained sound now start a sender's relaying.
+- The fault search took screens back in time (seeds 3133 and 1481). A mirror that was cut off from its sender, or whose sender's new owner got no media, looked like an idle screen, and replayed its chain to a client that had seen later pictures through another owner. Blocking the replay as for a delayed uplink fixed neither, since a new tile has no picture to compare with. A mirror now drops its chains in both cases.

@@ -431,3 +431,41 @@ func TestComfortNoiseDoesNotCross(t *testing.T) {
 	quiet := call.addSpeaker(&level, goodLink)
 	call.selectSection(1).addClient(clientConfig{up: goodLink, down: goodLink}).expectAudio(quiet.id)
 }
+
+func TestScreenThatChangesDuringAnOutageOfTheRelay(t *testing.T) {
+	call := newSectionCall(t, "a", "b")
+	screen := call.announceSender(0, startScreenUntil(call.selectSection(0), 7*time.Second), allSources)
+	viewer := call.selectSection(1).addScreenReceiver(screen, goodLink)
+	call.loop.RunFor(5 * time.Second)
+	// The viewer loses the last frames before the outage, which stops its tile.
+	viewer.dropsDownlink = func([]byte) bool { return true }
+	call.loop.RunFor(100 * time.Millisecond)
+	call.regionLoss = 1
+	call.loop.RunFor(2 * time.Second)
+	viewer.dropsDownlink = nil
+	call.loop.RunFor(2500 * time.Millisecond)
+	expectNoRewind(t, viewer.pictures)
+	call.regionLoss = 0
+	call.loop.RunFor(10 * time.Second)
+	if actual := viewer.pictures[len(viewer.pictures)-1].Number; actual != screen.numbers[0] {
+		t.Errorf("expected the last picture %d, actual %d", screen.numbers[0], actual)
+	}
+}
+
+func TestChainIsNotReplayedOnceTheSenderMayHaveMoved(t *testing.T) {
+	for _, hasNewOwner := range []bool{false, true} {
+		call := newSectionCall(t, "a", "a")
+		screen := call.announceSender(0, startScreenUntil(call.selectSection(0), 3*time.Second), allSources)
+		call.selectSection(1).addScreenReceiver(screen, goodLink)
+		call.loop.RunFor(3 * time.Second)
+		if call.owners[0].isDown = true; hasNewOwner {
+			call.replaceOwner(0)
+			call.moveSender(screen, screen.participant.GetReplica())
+			screen.participant.SetPublishing(allSources)
+		}
+		call.loop.RunFor(time.Second)
+		if pictures := call.selectSection(1).addScreenReceiver(screen, goodLink).collectPictures(2 * time.Second); len(pictures) > 0 {
+			t.Errorf("hasNewOwner %t: expected no replay, actual %d pictures", hasNewOwner, len(pictures))
+		}
+	}
+}

@@ -114,13 +114,18 @@ func (c *Cache) releaseFrames(now eventloop.Time, frames *[]*Frame, count int) {
 	*frames = slices.Delete(*frames, 0, count)
 }
 
-// RecycleFrames returns every frame to the pool.
-func (c *Cache) RecycleFrames(now eventloop.Time) {
+// DropChains keeps the frames only for the queues that hold them.
+func (c *Cache) DropChains(now eventloop.Time) {
 	c.dropChain(now, &c.Chain)
 	c.dropChain(now, &c.Upper)
 	for index := range c.Tails {
 		c.releaseFrames(now, &c.Tails[index], len(c.Tails[index]))
 	}
+}
+
+// RecycleFrames returns every frame to the pool.
+func (c *Cache) RecycleFrames(now eventloop.Time) {
+	c.DropChains(now)
 	c.ExpireFrames(eventloop.Never)
 }
 

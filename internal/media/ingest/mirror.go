@@ -15,6 +15,9 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
+// maxStateAge exceeds two intervals of a sender's states. A mirror with an older one is cut off from its sender.
+const maxStateAge = 700 * time.Millisecond
+
 // SenderState is what a mirror cannot learn from the sender's packets.
 type SenderState struct {
 	// sessionID changes when the member's streams start anew.
@@ -73,13 +76,15 @@ type Mirror struct {
 	// isRemote means that the sender is on another node. Such a mirror outlasts a takeover of the sender.
 	isRemote  bool
 	sessionID uint64
-	// firstTakeoverTime is that of the first state.
-	firstTakeoverTime eventloop.Time
+	// firstTakeoverTime and takeoverTime are those of the first and the latest state.
+	firstTakeoverTime, takeoverTime eventloop.Time
+	// copyTime is that of the latest state.
+	copyTime eventloop.Time
 }
 
 // NewMirror returns the sender of tracks, whose audio goes to sink. isRemote means that state is from another node.
 func NewMirror(engine *Engine, tracks [len(TrackSources)]*Track, sink AudioSink, state *SenderState, isRemote bool) *Mirror {
-	m := &Mirror{isRemote: isRemote, sessionID: state.sessionID, firstTakeoverTime: state.takeoverTime}
+	m := &Mirror{isRemote: isRemote, sessionID: state.sessionID, firstTakeoverTime: state.takeoverTime, takeoverTime: state.takeoverTime}
 	config := connection.Config{MemberID: tracks[0].ID.MemberID, Rights: protocol.Rights{CanPublish: true}}
 	m.client = connection.NewState(engine.Worker, config, nil)
 	m.downlink.Estimator = *bwe.NewBacklogEstimator(transmit.InitialEstimate, 0)
@@ -104,7 +109,7 @@ func (m *Mirror) GetInputTime() eventloop.Time { return m.client.Presence.InputT
 // SetState takes the sender's latest state.
 func (m *Mirror) SetState(state *SenderState) {
 	u := &m.uplink
-	u.encodings.encodings, m.client.Presence = state.encodings, state.presence
+	u.encodings.encodings, m.client.Presence, m.copyTime = state.encodings, state.presence, state.copyTime
 	if m.isRemote {
 		u.clock.Follow(state.clock)
 		// A first state may have waited for its subscriber, and any other for a repair.
@@ -113,6 +118,10 @@ func (m *Mirror) SetState(state *SenderState) {
 		u.relayDelay = min(delay, cmp.Or(u.relayDelay, delay)+maxRise)
 	} else {
 		u.clock = state.clock
+	}
+	if state.takeoverTime.Sub(m.takeoverTime).Abs() >= connection.TickInterval {
+		m.takeoverTime = state.takeoverTime
+		m.dropCaches()
 	}
 	// A mirror that precedes the takeover knows which pictures it has passed on.
 	if state.takeoverTime.Sub(m.firstTakeoverTime).Abs() < connection.TickInterval {
@@ -160,9 +169,21 @@ func (m *Mirror) HandlePacket(data []byte) {
 	}
 }
 
+// dropCaches follows a loss of contact with the sender's node, or a change of that node. The clients may have seen later
+// pictures through other owners, and a replay would take them back in capture time.
+func (m *Mirror) dropCaches() {
+	for _, source := range m.uplink.tracks {
+		source.Cache.DropChains(m.uplink.engine.Loop.Now())
+		source.HasOldChain = false
+	}
+}
+
 // HandleTick expires frames and missing packets. Call it every connection.TickInterval.
 func (m *Mirror) HandleTick(now eventloop.Time) {
 	u := &m.uplink
+	if m.isRemote && now.Sub(m.copyTime)-u.relayDelay > maxStateAge {
+		m.dropCaches()
+	}
 	for _, source := range u.tracks {
 		source.handleTick(now)
 	}

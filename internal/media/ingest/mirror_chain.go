@@ -15,10 +15,13 @@ func (u *Uplink) HasScreen() bool { return u.tracks[1].isPublished }
 
 // NeedsChain reports whether the track is an idle screen whose present picture cannot be reached from its cache.
 func (t *Track) NeedsChain(now eventloop.Time) bool {
-	// The sender's node has no more than its last copy had.
-	lowest, isCopied := &t.Layers[0], t.HasOldChain && t.PacketTime == t.FrameTime
-	return t.IsScreen() && t.isPublished && !isCopied && now.Sub(t.PacketTime) > ResumeWait &&
-		(len(t.Cache.Frames) == 0 || lowest.IsBroken || lowest.blockedTime != 0)
+	if !t.IsScreen() || !t.isPublished || now.Sub(t.PacketTime) <= ResumeWait || t.Sender.streams[1][0] == nil {
+		return false
+	}
+	// The sender's state shows a last picture that an outage of the relay has lost.
+	lowest, lastTimestamp := &t.Layers[0], t.Sender.streams[1][0].Clock.Timestamps.GetHighest()
+	isCopied := t.HasOldChain && lastTimestamp == t.copiedTimestamp
+	return !isCopied && (len(t.Cache.Frames) == 0 || lowest.IsBroken || lowest.position.Timestamp < lastTimestamp)
 }
 
 // silentAudience hides a track's frames from its tiles.
@@ -48,6 +51,7 @@ func (m *Mirror) FillScreenCache(packets [][]byte) {
 	}
 	idleTime := now.Add(-UnansweredScreenWait - 1)
 	screen.audience, screen.FrameTime, screen.PacketTime, screen.HasOldChain = audience, idleTime, idleTime, true
+	screen.copiedTimestamp = u.streams[1][0].Clock.Timestamps.GetHighest()
 	screen.updateLayers(now)
 	audience.HandleLayerChange()
 }

@@ -64,8 +64,10 @@ type Track struct {
 	LastFrameID frames.ID
 	Cache       frames.Cache
 	// HasOldChain means that the cached chain is a copy, which a previous owner may have forwarded.
-	HasOldChain bool
-	sendDelay   sendDelay
+	// copiedTimestamp is that of its last packet.
+	HasOldChain     bool
+	copiedTimestamp int64
+	sendDelay       sendDelay
 
 	keyframes keyframe.Scheduler
 	// HasKeyframeRequest means that a tile may be waiting for a keyframe.

@@ -74,10 +74,11 @@ type chainTransfer struct {
 	packets [][]byte
 }
 
+// handleChainRequest waits until a screen that answers keyframe requests has done so, since a replay can go back in time.
 func (b *Bridge) handleChainRequest(p *peer, memberID protocol.MemberID) {
 	s := b.own.sources[memberID]
 	isSent := func(t *chainTransfer) bool { return t.peer == p && t.next.entry.MemberID == memberID }
-	if s == nil || s.chain.layerBytes[0] == 0 || b.config.Loop.Now().Sub(s.chain.packetTime) < ingest.ResumeWait ||
+	if s == nil || s.chain.layerBytes[0] == 0 || b.config.Loop.Now().Sub(s.chain.packetTime) < ingest.UnansweredScreenWait ||
 		slices.ContainsFunc(b.transfers, isSent) {
 		return
 	}
