@@ -159,6 +159,9 @@ func (r *Room) answerResume(resume waitingResume) {
 	a, m, id := resume.attachment, resume.member, resume.member.state.Record.ID
 	switch {
 	case a.IsClosed() || a.isCancelled:
+	case r.isFollower() && (r.members.Get(id) != m || r.writer.Staged.GetMember(id) == nil):
+		// Only the room's writer knows the version and the reason of the leave.
+		r.writer.RunAfterCommit(func() { r.handleAttach(a) })
 	case r.members.Get(id) != m || r.writer.Staged.GetMember(id) == nil:
 		r.writer.RunAfterCommit(func() { a.Refuse(r.newLeftError(&m.state.Record)) })
 	case r.writer.GetAttempts(id).Latest < a.Request.Attempt:
