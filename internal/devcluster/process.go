@@ -160,6 +160,9 @@ func (p *Process) newCommand(log io.Writer) *exec.Cmd {
 	command := exec.Command(arguments[0], arguments[1:]...)
 	// The settings of another cluster in the user's environment must not reach this one.
 	command.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, config.EnvironmentPrefix) })
+	if size := p.cluster.options.SectionSize; size != "" {
+		command.Env = append(command.Env, config.SectionSizeVariable+"="+size)
+	}
 	if p.cpuLimit > 0 {
 		// Go chooses this value in a container with such a limit.
 		command.Env = append(command.Env, fmt.Sprint("GOMAXPROCS=", max(2, math.Ceil(p.cpuLimit))))

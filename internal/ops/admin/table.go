@@ -65,7 +65,13 @@ func WriteTakeovers(output io.Writer, takeovers []Takeover) error {
 // WriteRooms writes the reply to GET rooms as text.
 func WriteRooms(output io.Writer, rooms []gateway.RoomSummary) error {
 	return writeTable(output, "ROOM MEMBERS OWNER STANDBY DROPPED", rooms, func(room gateway.RoomSummary) []any {
-		return []any{room.Name, room.MemberCount, room.OwnerAddress, room.StandbyAddress, strings.Join(room.DroppedAddresses, ",")}
+		owners, standbys, dropped := []string{room.OwnerAddress}, []string{room.StandbyAddress}, slices.Clone(room.DroppedAddresses)
+		for _, section := range room.Sections {
+			owners, standbys = append(owners, section.OwnerAddress), append(standbys, section.StandbyAddress)
+			dropped = append(dropped, section.DroppedAddresses...)
+		}
+		slices.Sort(dropped)
+		return []any{room.Name, room.MemberCount, strings.Join(owners, ","), strings.Join(standbys, ","), strings.Join(slices.Compact(dropped), ",")}
 	})
 }
 

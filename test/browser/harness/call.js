@@ -107,6 +107,30 @@ export class Call {
   }
 
   /**
+   * Fails the owner of one client's section, in a room that has a section for each client. Asserts promise 3's limits
+   * for that client, and for the others' pictures of it.
+   * @param {NodeJS.Signals} signal
+   * @param {number} index
+   */
+  async assertSectionTakeover(signal, index) {
+    const owners = await this.cluster.waitForSections(this.room, this.clients.length);
+    const [moved, faultTime] = [this.clients[index], this.cluster.failProcess(owners[index], signal)];
+    const gaps = await moved.measureGaps(faultTime, this.getRemoteTiles(moved));
+    assert.ok(gaps.audioMs <= MAX_AUDIO_GAP_MS && gaps.videoSlotMs <= MAX_VIDEO_GAP_MS, JSON.stringify(gaps));
+    const endTime = faultTime + MAX_VIDEO_GAP_MS + PAGE_DELAY_MS;
+    for (const other of this.clients.filter((client) => client !== moved)) {
+      const frameTimes = await waitUntil(`${other.identity} shows ${moved.identity}`, async () => {
+        const frames = await other.page.evaluate((tile) => probe.frames[tile], `${moved.identity}/camera`);
+        return frames.some(({ time }) => time > endTime) ? frames.map(({ time }) => time) : undefined;
+      });
+      const videoMs = findLongestGap(frameTimes, faultTime, endTime);
+      assert.ok(videoMs <= MAX_VIDEO_GAP_MS, `${other.identity}'s video gap is ${videoMs} ms`);
+    }
+    await this.waitForMedia();
+    await this.assertUninterrupted();
+  }
+
+  /**
    * Asserts that each rejoin of `client`, even an ICE restart, followed a gap in what the page played.
    * @param {Client} client
    */

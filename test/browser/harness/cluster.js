@@ -2,7 +2,7 @@
 import { buildCommand, startProcess, waitUntil } from './process.js';
 
 /** @typedef {{name: string, role: string, region?: string, pid: number, address: string, statusUrl: string, url?: string, mediaAddress?: string}} ClusterProcess */
-/** @typedef {{Name: string, Epoch: number, ProtectedCount: number}} RoomStatus */
+/** @typedef {{Name: string, Section?: number, Epoch: number, ProtectedCount: number}} RoomStatus */
 
 /** A `steadycall dev` cluster of real processes. */
 export class Cluster {
@@ -68,6 +68,23 @@ export class Cluster {
   }
 
   /**
+   * Waits until each of the `sectionCount` sections of a room has a protected member, and returns their owners.
+   * @param {string} room
+   * @param {number} sectionCount
+   */
+  waitForSections(room, sectionCount) {
+    return waitUntil(`${sectionCount} sections of room ${room} are protected`, async () => {
+      const owners = [];
+      for (let section = 0; section < sectionCount; section++) {
+        for (const node of this.processes.filter(({ role }) => role === 'sfu')) {
+          if ((await this.#fetchRoom(node, room, 'OwnedRooms', section))?.ProtectedCount) owners.push(node);
+        }
+      }
+      return owners.length === sectionCount ? owners : undefined;
+    });
+  }
+
+  /**
    * Waits until both standbys of a room reach `memberCount` members, and returns them, first rank first.
    * @param {string} room
    * @param {number} memberCount
@@ -88,11 +105,11 @@ export class Cluster {
    * @param {string} room
    * @param {'OwnedRooms' | 'StandbyRooms'} list
    */
-  async #fetchRoom(node, room, list = 'OwnedRooms') {
+  async #fetchRoom(node, room, list = 'OwnedRooms', section = 0) {
     const response = await fetch(node.statusUrl, { headers: { Authorization: `Bearer ${this.adminToken}` } });
     /** @type {RoomStatus[]} */
     const rooms = (await response.json()).SFU[list] ?? [];
-    return rooms.find(({ Name }) => Name === room);
+    return rooms.find(({ Name, Section = 0 }) => Name === room && Section === section);
   }
 
   /**

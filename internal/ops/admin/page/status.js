@@ -15,8 +15,8 @@ const INVALID_TOKEN_MESSAGE = 'This is not a valid admin token for this cluster.
  * @typedef {{participantCount: number, inheritedCount: number, capacity: number, draining: boolean, stalling: boolean, mediaSilent: boolean, mediaFault: boolean, storeUnreachable: boolean}} Load
  * @typedef {{mediaCount: number, protectedCount: number}} Coverage
  * @typedef {{name: string, address: string, zone: string, region?: string, up: boolean, full: boolean, registered: boolean, load: Load, coverage: Coverage | null}} ForwardingNode
- * @typedef {{name: string, memberCount: number, ownerAddress: string, standbyAddress: string,
- *   droppedAddresses?: string[]}} Room
+ * @typedef {{memberCount: number, ownerAddress: string, standbyAddress: string, droppedAddresses?: string[]}} Section
+ * @typedef {Section & {name: string, sections?: Section[]}} Room
  * @typedef {{id: number, identity: string, name?: string, publishing: Record<string, boolean>}} Member
  * @typedef {{time: string, room: string, from: string, to: string, planned: boolean}} Takeover
  * @typedef {{memberId: number, source: string, paused?: string, requestedHeight: number, forwardedHeight: number}} Tile
@@ -158,13 +158,19 @@ function describeState({ up, full, registered, load }) {
   return text ? createWarning(text) : 'up';
 }
 
+/** @param {Room} room
+ * @returns {Section[]} */
+function listSections(room) {
+  return [room, ...(room.sections ?? [])];
+}
+
 /** Only a room's owner knows whether a standby reaches each member, so the share needs the answer of every owner.
  * @returns {Content} */
 function describeCoverage() {
   const nodes = replies.nodes.value;
   if (!nodes) return createUnknown();
   const ownerAddresses =
-    replies.rooms.value?.map((room) => room.ownerAddress) ??
+    replies.rooms.value?.flatMap(listSections).map((section) => section.ownerAddress) ??
     nodes.filter((node) => node.registered).map((node) => node.address);
   const reportedAddresses = new Set(nodes.filter((node) => node.coverage).map((node) => node.address));
   if (!ownerAddresses.every((address) => reportedAddresses.has(address))) return createUnknown();
@@ -197,8 +203,8 @@ function renderNodes() {
     'Nodes with free capacity': describeCapacity(),
   });
   const roomsByRole = [
-    Map.groupBy(rooms ?? [], (room) => room.ownerAddress),
-    Map.groupBy(rooms ?? [], (room) => room.standbyAddress),
+    Map.groupBy(rooms?.flatMap(listSections) ?? [], (section) => section.ownerAddress),
+    Map.groupBy(rooms?.flatMap(listSections) ?? [], (section) => section.standbyAddress),
   ];
   renderTable(
     '#nodes',
@@ -226,6 +232,18 @@ function renderNodes() {
   );
 }
 
+/** @param {string[]} addresses One for each section of a room.
+ * @returns {Content} */
+function describeHolders(addresses) {
+  if (addresses.length === 1) return describeNode(addresses[0]);
+  const list = document.createElement('span');
+  for (const [index, address] of [...new Set(addresses)].entries()) {
+    const content = describeNode(address);
+    list.append(index > 0 ? ', ' : '', content instanceof Node ? content : String(content));
+  }
+  return list;
+}
+
 function renderRooms() {
   const filter = findElement('#filter').value.toLowerCase();
   const rooms = replies.rooms.value
@@ -243,9 +261,9 @@ function renderRooms() {
       .map((room) => [
         createSelector(room.name, room.name, ''),
         room.memberCount,
-        describeNode(room.ownerAddress),
-        describeNode(room.standbyAddress),
-        (room.droppedAddresses ?? []).join(', '),
+        describeHolders(listSections(room).map((section) => section.ownerAddress)),
+        describeHolders(listSections(room).map((section) => section.standbyAddress)),
+        [...new Set(listSections(room).flatMap((section) => section.droppedAddresses ?? []))].join(', '),
       ]),
   );
 }
