@@ -116,11 +116,11 @@ async function startRouter(context) {
      * @param {number} slot
      * @param {number} captureMs
      */
-    async outputFrame(slot, captureMs, { memberId = MEMBER_ID, epoch = 1, isHidden = false } = {}) {
+    async outputFrame(slot, captureMs, { memberId = MEMBER_ID, epoch = 1, isHidden = false, isReported = true } = {}) {
       const receiver = receivers[slot];
       const [ssrc, rtpTimestamp] = [128 * epoch + slot, (90 * captureMs + Number(isHidden)) >>> 0];
       const isMemberChange = memberId !== receiver.memberId;
-      if (isMemberChange || ssrc !== receiver.sources[0].source)
+      if (isReported && (isMemberChange || ssrc !== receiver.sources[0].source))
         await receiver.transform.pagePort.onmessage({ data: { memberId, ssrc, rtpTimestamp, isMemberChange } });
       Object.assign(receiver, { memberId, sources: [{ source: ssrc, rtpTimestamp }] });
       const label = `${['sharp', 'spare', 'fallback'][slot]} ${captureMs}`;
@@ -224,4 +224,14 @@ test("a merged tile follows a new owner's timestamps, and shows no later frame o
   await advanceTime(30);
   await outputFrame(SHARP, -4970, { epoch: 2 });
   assert.deepEqual(shownLabels, ['fallback -5000', 'sharp -4970']);
+});
+
+test("a merged tile returns to its sharp slot although the gate has not reported the new owner's keyframe", async (context) => {
+  const { outputFrame, advanceTime, assignSlots, getDirectSlot, shownLabels } = await startMergedTile(context);
+  await outputFrame(FALLBACK, -5000, { epoch: 2 });
+  await outputFrame(SHARP, -4970, { epoch: 2, isReported: false });
+  assignSlots(SHARP);
+  await advanceTime(100);
+  await outputFrame(SHARP, -4870, { epoch: 2 });
+  assert.deepEqual([getDirectSlot(), shownLabels.at(-1)], [SHARP, 'sharp -4870']);
 });

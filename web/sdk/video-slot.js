@@ -169,6 +169,7 @@ export class VideoSlot {
    * @param {RemoteVideoTrack} tile
    */
   pollPlayable(tile) {
+    this.#followListedEpoch();
     const change = this.#change;
     if (change && !change.isDecoded) {
       // Only the keyframe has a CSRC, and the browser may decode it without outputting it.
@@ -240,6 +241,16 @@ export class VideoSlot {
     const lagTicks = listed ? Math.abs(subtractTimestamps(rtpTimestamp, listed.rtpTimestamp)) : Infinity;
     timeline.hasOutput = rtpTimestamp === timeline.startTimestamp || lagTicks < MAX_LISTING_LAG_MS * RTP_TICKS_PER_MS;
     return timeline.hasOutput ? timeline : undefined;
+  }
+
+  /** Starts the timeline of a new owner whose first keyframe Chromium has decoded without a report from the gate. */
+  #followListedEpoch() {
+    const latest = this.#getLatestFrame();
+    if (!this.#timeline || !latest) return;
+    const { source: ssrc, rtpTimestamp: startTimestamp } = latest;
+    const id = getTimelineId(ssrc);
+    if (id > this.#timeline.id)
+      this.#timeline = { id, ssrc, startTimestamp, startTime: performance.now(), hasOutput: false };
   }
 
   /** The list is newest first, and drops an SSRC after 10 s without a frame. */
