@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -79,6 +80,51 @@ func TestUnreachableSectionDelaysNoRestrictionOfAnother(t *testing.T) {
 		if result, err := runOperation(c, operation, clients[0]); err != nil || !result.IsEnforced {
 			t.Fatalf("%s gave %+v with error %v, expected it to be enforced", operation, result, err)
 		}
+	}
+}
+
+func TestDelayedFeedUndoesNoRemovalAtALaterOwner(t *testing.T) {
+	t.Parallel()
+	c, clients := startRoom(t, controltest.Options{NodeCount: 9})
+	member := clients[2]
+	var delayed *wire.Envelope
+	c.ObserveEnvelope = func(_, _ *process, envelope *wire.Envelope) {
+		if feed := envelope.SectionFeed; delayed == nil && feed != nil && feed.Name == getSectionName(1) && feed.Roster != nil {
+			delayed = envelope
+		}
+	}
+	member.Publish(protocol.Publishing{Camera: true})
+	c.Loop.RunFor(time.Second)
+	if result, err := runOperation(c, "remove", member); err != nil || !result.IsEnforced {
+		t.Fatalf("the removal gave %+v with error %v, expected it to be enforced", result, err)
+	}
+	writer := getOwner(c, 0)
+	getOwner(c, 1).Kill()
+	c.Loop.RunFor(time.Second)
+	owner := getOwner(c, 1)
+	owner.SetBlockedPeers(writer)
+	owner.Run(func() { owner.Node.HandleEnvelope(writer.Address, delayed) })
+	c.Loop.RunFor(100 * time.Millisecond)
+	if members := c.ReadRoster(getSectionName(1)).Members; len(members) != 1 {
+		t.Fatalf("the section has the members %+v, expected only member %d", members, clients[3].MemberID)
+	}
+}
+
+func TestSupersededResumeTokenGetsNoAnswerFromASection(t *testing.T) {
+	t.Parallel()
+	c, clients := startRoom(t, controltest.Options{NodeCount: 9})
+	member := clients[2]
+	supersededToken := member.ResumeToken
+	member.Disconnect()
+	c.Loop.RunFor(3 * time.Second)
+	for _, gateway := range c.Gateways {
+		gateway.SetBlockedPeers(getOwner(c, 0))
+	}
+	socket := c.Dial(c.Gateways[0])
+	socket.Send(protocol.ClientMessage{Resume: &protocol.Resume{ResumeToken: supersededToken, Attempt: 1000}})
+	c.Loop.RunFor(900 * time.Millisecond)
+	if len(socket.Received) != 1 || socket.Received[0].Error == nil || socket.Received[0].Error.Code != protocol.ErrorStaleAttempt {
+		t.Fatalf("the resume got %+v, expected only stale-attempt", socket.Received)
 	}
 }
 

@@ -272,3 +272,22 @@ func TestServerAPIShowsOneRoomWithItsSections(t *testing.T) {
 		t.Errorf("the name of a section gave the errors %v, expected not-found twice", errors)
 	}
 }
+
+func TestSectionEndsWithARoomThatNoNodeHasReported(t *testing.T) {
+	t.Parallel()
+	c, clients := startRoom(t, controltest.Options{NodeCount: 12})
+	holders := append(c.ListStandbys(room), getOwner(c, 0))
+	member := clients[slices.IndexFunc(clients, func(client *client) bool { return !slices.Contains(holders, client.GetMediaNode()) })]
+	owner := member.GetMediaNode()
+	member.IsSignallingBlocked, c.IsStoreDown = true, true
+	for _, node := range holders {
+		node.Kill()
+	}
+	c.Loop.RunFor(time.Second)
+	c.Database.Restore(memstore.New())
+	c.IsStoreDown = false
+	for _, node := range holders {
+		node.Restart()
+	}
+	c.WaitUntil(20*time.Second, "the section has ended the member's session", func() bool { return !owner.Workers.HasSession(member) })
+}
