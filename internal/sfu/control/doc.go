@@ -7,6 +7,7 @@
 //     replication.Group for the standbys. Its clients are connections of package gatewaylink.
 //   - A standbyRoom has a replication.Replica. Package detector decides on a takeover for each ownerWatch,
 //     and standbyRoom.promote turns the replica into an ownedRoom.
+//   - A further section of a room that spans nodes is an ownedRoom or standbyRoom too. Package spread connects them.
 //   - Package lookup finds or claims a room for a gateway, and package cleanup scans the store for abandoned rooms.
 //   - Package scheduler assigns rooms to media workers, and package storeaccess observes the store.
 //

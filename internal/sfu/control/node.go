@@ -62,7 +62,8 @@ type Config struct {
 	MaxParticipants int
 	// EgressLimit caps the node's total egress; 0 means no limit.
 	EgressLimit bwe.Bitrate
-	// SpreadsRooms lets a room that outgrows its node span several. journal/sections.md says why it is off.
+	// SpreadsRooms lets a room that outgrows its node span several, instead of refusing members. Only tests set it,
+	// until such rooms keep promise 3 in partitions as well as others do. See journal/sections.md.
 	SpreadsRooms bool
 	// SectionSize, if a test sets it, spreads every larger room over sections of that size.
 	SectionSize int
