@@ -82,3 +82,16 @@ for (const tileCount of [1, 256]) {
     assert.equal(getTiles()[0].height, 1080);
   });
 }
+
+test(
+  'an element in a shadow root stays subscribed in picture-in-picture while its tab is hidden',
+  { todo: "the document's pictureInPictureElement is the shadow host" },
+  (context) => {
+    const { showCamera, getTiles } = startSubscriber(context);
+    const element = showCamera(1, [640, 360]);
+    Object.assign(element, { getRootNode: () => ({ pictureInPictureElement: element }) });
+    Object.assign(element.ownerDocument, { hidden: true, pictureInPictureElement: { localName: 'call-tile' } });
+    element.ownerDocument.dispatchEvent(new Event('visibilitychange'));
+    assert.equal(getTiles().length, 1);
+  },
+);
