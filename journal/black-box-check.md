@@ -22,7 +22,7 @@ The author of `test/blackbox` wrote none of the control plane, and took the prom
 | webhook integrity, delivery | Each change is posted, signed, under one ID. A loss of the store excuses the 2 minutes before it. | server-api.md |
 | progress | Every request ends within 100 s, no process crashes, and no client must give up | |
 
-Not checked: video, promises 2 to 4, admission, the voiding of resume tokens, any expiry, `retire`, `accept-earlier-tokens`, rights, texts beyond the store's byte budget, rooms that span nodes, and regions.
+Not checked: video, promises 2 to 4, admission, the voiding of resume tokens, any expiry, `retire`, `accept-earlier-tokens`, rights, rooms that span nodes, and regions.
 A kill is not a power loss: unsynced writes survive. With a loss of the store every 30 s or so, a full round excuses most lost webhooks; run the other faults alone to test their delivery strictly.
 
 ## Design
@@ -57,5 +57,6 @@ Every run is listed. All shared four cores with other jobs. "Overlaps" is `-faul
 | The same | 1003, overlaps | **3 ended rooms came back with their members.** Their final holders had been killed one by one before a wipe. |
 | be6b36f7, with tombstones and message mirrors | 1003, overlaps | No violation and no gap |
 | f3bee7e9 | 1004, 43 faults | No violation in 7,824 confirmed joins and resumes, 185,771 due deliveries and 955 stored mutes, removals and ends, 28 of them with status 202 |
+| 2770c945, with `--sfu.data-bytes-per-second=10000` | 1005, 17 faults without a loss | No violation, no gap, and all 4,696 webhooks. How many texts exceeded the budget was not measured. |
 
 The checker was wrong once. In the first run of seed 1003 it also reported ended rooms that answered 404 after their last copy had been destroyed. It now requires only that such a room stays empty.

@@ -1,5 +1,40 @@
 # The reproduction scripts on the rebuilt control plane
 
+## All 127 scripts
+
+They ran unchanged against a844f4a3, three at a time on four cores that tests and `test/blackbox` also used. The five that need free CPU ran only later, alone, against f3bee7e9.
+
+| Directory | Scripts | Pass unchanged at the first run | Pass with free cores | Pass once adapted | Fail |
+|---|---|---|---|---|---|
+| `clients` | 12 | 12 | | | |
+| `connectors` | 6 | 6 | | | |
+| `field` | 27 | 23 | 1 | | 3 |
+| `load` | 6 | 5 | | 1 | |
+| `media` | 15 | 15 | | | |
+| `operator` | 10 | 8 | | 2 | |
+| `review` | 8 | 7 | 1 | | |
+| `roster` | 43 | 41 | | 2 | |
+| All | 127 | 117 | 2 | 5 | 3 |
+
+| Script | First run | Outcome |
+|---|---|---|
+| `field/22` | 3.0 to 5.2 layer switches a minute at four rates, against 3 | **Fails.** A known issue of the fallback stream, in simulation. |
+| `field/61` | Picture-in-picture in a shadow root gets no frame in a hidden tab | **Fails**, as at 59a92dc7. It now has an expected-failure test. |
+| `field/63` | A `Room` in Vue's `ref()` throws | **Fails**, as at 59a92dc7. It now has an expected-failure test. |
+| `field/34` | The screen fell from 1080p to 540p once | Passes on free cores, at f3bee7e9. The cause was not traced. |
+| `review/01` | 2 unplanned takeovers | The same |
+| `load/olddisk`, `operator/01`, `roster/08` | Their tokens have no `iat` | Pass with it |
+| `roster/02` | It needs 200 for a client that sends no `applied` | Passes with `applied` |
+| `operator/03` | It did not build, since the copy had no Git history. It also mixes releases. | Passes as adapted below |
+
+[repro-scripts.patch](repro-scripts.patch) has the adaptations; apply it to a copy of the directory with `patch -p1`. The adapted scripts ran against ac2cebd7. `roster/33` is adapted too, since it needs `store.expects_data`.
+Its unchanged pass is no evidence: its token is undated, and a844f4a3 [admitted such a join](bugs/waiting-join-keeps-void-token.md).
+So `connectors` and `roster/01` to `33` ran again with the patch, against b12d5b52, which has the tombstones and message mirrors. All 37 pass.
+
+Not run: the `CONTROL=1` variants, the unnumbered scenarios of `operator/lib`, and the harnesses `roster/random-faults` and `roster/load-faults`, whose job the [black-box check](black-box-check.md) has taken, at a smaller load.
+
+## The first 67 scripts
+
 The 67 scripts of `shared/repro/{connectors,review,roster,operator}` ran against d2a2e198, with `shared/repro/run`.
 Each had 2 cores, except `roster/60`, which needs 4. Other scripts, builds and a browser benchmark often used the same cores.
 
@@ -12,13 +47,13 @@ Each had 2 cores, except `roster/60`, which needs 4. Other scripts, builds and a
 
 Not run: `clients`, `field`, `media`, `load`, `roster/random-faults`, `roster/load-faults`, the unnumbered scenarios of `operator/lib`, and every `CONTROL=1` variant.
 
-## One product bug
+### One product bug
 
 `operator/03` upgrades one store member beside members of d7828ec, which the documents now forbid. The old leader's admission has no member ID,
 and etcd panicked with `cannot use none as id`. Since 59fc2859 the member waits, and its reason says to upgrade all members together
 (`TestPollRefusesAMemberOfAnIncompatibleRelease`; also seen with the real d7828ec).
 
-## Scripts that assert a behaviour which the design changes
+### Scripts that assert a behaviour which the design changes
 
 In a copy of the directory, every harness mints `iat`. The protocol client of `roster/lib` sends `applied`, and ignores the token of a provisional `joined`.
 `sendFirstMessage` reads past a provisional `joined`, for up to 15 s.
@@ -32,7 +67,7 @@ In a copy of the directory, every harness mints `iat`. The protocol client of `r
 
 The adapted `roster/{02,05,06,08,13,33,61}` also pass at 59fc2859, after further package moves.
 
-## Scripts that lacked CPU
+### Scripts that lacked CPU
 
 The scripts were not changed. Every run is listed.
 
