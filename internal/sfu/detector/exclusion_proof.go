@@ -49,13 +49,16 @@ func (r *Replica) advanceExpiredGrant(store StoreState) Verdict {
 	if r.isReadingHeader {
 		return Wait
 	}
-	if !w.isRecent(w.storeTime) {
+	// The replies of a later process at the owner's address would outdate every read, and refute every witness.
+	hasRestarted := r.hasOwnerRestarted()
+	if !hasRestarted && !w.isRecent(w.storeTime) {
 		w.readStore()
 		return Wait
 	}
 	now := w.cluster.Monitor.GetRunningTime()
 	r.storeReturnTime = cmp.Or(r.storeReturnTime, now)
-	hasFailed := now.Sub(r.storeReturnTime) >= reconnectionTimeout && !w.isRecent(w.verdictTimes[wire.VerdictAlive])
+	hasFailed := hasRestarted ||
+		now.Sub(r.storeReturnTime) >= reconnectionTimeout && !w.isRecent(w.verdictTimes[wire.VerdictAlive])
 	r.updateFailureTime(hasFailed)
 	if !hasFailed || !r.hasTurn() {
 		return Wait

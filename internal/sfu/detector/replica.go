@@ -57,7 +57,7 @@ func (r *Replica) advance(evidence ownerEvidence, store StoreState) Verdict {
 	if w.cluster.Loop.Now().Sub(min(r.replicationTime.Add(ReplicationInterval), max(peer.AnsweredTime, w.startTime))) > GrantLifetime {
 		return r.advanceExpiredGrant(store)
 	}
-	hasRestarted := peer.AnsweredTime > r.openTime && peer.Incarnation != r.owner.Incarnation
+	hasRestarted := r.hasOwnerRestarted()
 	isCertain := evidence.isDead || hasRestarted || evidence.hasLostClients
 	isSilent := evidence.silence >= r.getSuspicionTimeout()+w.cluster.Monitor.GetStarvationDelay()
 	hasFailed := isCertain || isSilent && w.hasClientReport()
@@ -83,6 +83,10 @@ func (r *Replica) advance(evidence ownerEvidence, store StoreState) Verdict {
 		r.CheckClients()
 	}
 	return Wait
+}
+
+func (r *Replica) hasOwnerRestarted() bool {
+	return r.watch.peer.AnsweredTime > r.openTime && r.watch.peer.Incarnation != r.owner.Incarnation
 }
 
 func (r *Replica) updateFailureTime(hasOwnerFailed bool) {
