@@ -33,7 +33,8 @@ const (
 	// One that does not drain threatens audio, so the level follows it at once: in proportion up to maxUnpausedLevel at
 	// unpausedBacklog, and then a step for each interval over pauseBacklog. Lower values take more video in a garbage
 	// collection, and higher ones let the socket overflow.
-	unpausedBacklog = 60 * time.Millisecond
+	minBacklog      = 30 * time.Millisecond
+	unpausedBacklog = 80 * time.Millisecond
 	pauseBacklog    = 100 * time.Millisecond
 )
 
@@ -64,8 +65,11 @@ type Controller struct {
 	utilization  float64
 	// standingDelay is the least time that a packet of this interval waited for the loop, or -1 before the first.
 	standingDelay, previousDelay time.Duration
-	// backlog is the lesser of the two, as of the latest whole interval.
-	backlog time.Duration
+	// delaySum and delayCount describe the waits of this interval's packets. meanDelays has the means of the
+	// last three, oldest first. A garbage collection can span two.
+	delaySum   time.Duration
+	delayCount int
+	meanDelays [3]time.Duration
 	// measuredCount is SessionCount, smoothed as utilization is.
 	SessionCount  int
 	measuredCount float64
@@ -83,8 +87,8 @@ func (c *Controller) Enable(readBusyTime func() time.Duration) { c.readBusyTime 
 // HasBacklog reports whether packets wait for the loop.
 func (c *Controller) HasBacklog() bool { return c.backlogTime > 0 }
 
-// GetBacklog returns the least time that a packet has waited for the loop in the last two intervals.
-func (c *Controller) GetBacklog() time.Duration { return c.backlog }
+// GetBacklog returns the least mean wait of the packets in the last three intervals.
+func (c *Controller) GetBacklog() time.Duration { return min(c.meanDelays[0], c.meanDelays[1], c.meanDelays[2]) }
 
 // UpdateLevel returns the shedding level: 0 at full quality, and 8 with audio only.
 func (c *Controller) UpdateLevel(now eventloop.Time) float64 {
@@ -102,7 +106,9 @@ func (c *Controller) UpdateLevel(now eventloop.Time) float64 {
 	if c.backlogTime += step; c.standingDelay <= maxStandingDelay {
 		c.backlogTime = 0
 	}
-	c.backlog = max(0, min(c.standingDelay, c.previousDelay))
+	// A thread that waits for a core empties its socket in each pass, so only the mean shows its delay.
+	c.meanDelays = [...]time.Duration{c.meanDelays[1], c.meanDelays[2], c.delaySum / time.Duration(max(c.delayCount, 1))}
+	c.delaySum, c.delayCount = 0, 0
 	if c.level < maxUnpausedLevel {
 		c.belowPauseTime = now
 	}
@@ -119,19 +125,19 @@ func (c *Controller) UpdateLevel(now eventloop.Time) float64 {
 	return c.level
 }
 
-func (c *Controller) isBacklogDraining() bool {
-	return float64(c.standingDelay) <= drainingRatio*float64(c.previousDelay)
+func isDraining(delay, previousDelay time.Duration) bool {
+	return float64(delay) <= drainingRatio*float64(previousDelay)
 }
 
 // getMinLevel returns the level that the backlog requires.
 func (c *Controller) getMinLevel() float64 {
-	switch {
-	case c.backlog <= maxStandingDelay || c.isBacklogDraining():
+	switch backlog := c.GetBacklog(); {
+	case backlog <= minBacklog || isDraining(c.meanDelays[2], c.meanDelays[1]):
 		return 0
-	case c.backlog > pauseBacklog && c.level >= maxUnpausedLevel:
+	case backlog > pauseBacklog && c.level >= maxUnpausedLevel:
 		return min(c.level+1, maxLevel)
 	default:
-		return maxUnpausedLevel * min(1, float64(c.backlog)/float64(unpausedBacklog))
+		return maxUnpausedLevel * min(1, float64(backlog)/float64(unpausedBacklog))
 	}
 }
 
@@ -139,7 +145,7 @@ func (c *Controller) getMinLevel() float64 {
 func (c *Controller) getRate() float64 {
 	var rate float64
 	switch {
-	case c.backlogTime > 0 && !c.isBacklogDraining():
+	case c.backlogTime > 0 && !isDraining(c.standingDelay, c.previousDelay):
 		rate = backlogRiseRate * min(float64(c.backlogTime)/float64(backlogRampTime), 1)
 	case c.backlogTime > 0:
 	case c.utilization > highUtilization:
@@ -178,6 +184,7 @@ func (c *Controller) addNewSession() (isAffordable bool) {
 
 // HandleInputDelay takes the time that a packet has waited for the loop.
 func (c *Controller) HandleInputDelay(delay time.Duration) {
+	c.delaySum, c.delayCount = c.delaySum+delay, c.delayCount+1
 	if c.standingDelay < 0 || delay < c.standingDelay {
 		c.standingDelay = delay
 	}

@@ -9,16 +9,16 @@ import (
 
 func TestLevelFollowsABacklogThatDoesNotDrain(t *testing.T) {
 	for name, test := range map[string]struct {
-		// delayMillis is the least wait of a packet in each interval.
+		// delayMillis is the wait of a packet in each interval.
 		delayMillis        []int
 		minLevel, maxLevel float64
 	}{
 		"no backlog":         {[]int{5, 5, 5, 5, 5}, 0, 0},
-		"garbage collection": {[]int{0, 80, 0, 0}, 0, 0.2},
+		"garbage collection": {[]int{0, 80, 80, 0}, 0, 0.5},
 		"pause that drains":  {[]int{0, 400, 250, 100, 0}, 0, 0.2},
-		"small backlog":      {[]int{0, 24, 24}, 2, 2},
-		"growing backlog":    {[]int{0, 60, 90}, 5, 5},
-		"audio is in danger": {[]int{0, 60, 120, 160, 200, 220}, 8, 8},
+		"small backlog":      {[]int{0, 32, 32, 32}, 2, 2},
+		"growing backlog":    {[]int{0, 80, 90, 100}, 5, 5},
+		"audio is in danger": {[]int{0, 80, 120, 160, 200, 220, 240}, 8, 8},
 	} {
 		var controller Controller
 		controller.Enable(func() time.Duration { return 0 })

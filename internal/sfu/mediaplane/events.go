@@ -98,7 +98,7 @@ type ProbeReply struct {
 	EgressDemands []bwe.Bitrate
 	// SheddingLevel is 0 unless the worker lowers video quality for lack of CPU. At 8 it forwards only audio.
 	SheddingLevel float64
-	// Backlog is how long every packet has lately waited for the worker.
+	// Backlog is how long packets have lately waited for the worker, on average.
 	Backlog time.Duration
 	// LosslessTime is until when some client has received a long run of packets without loss or queue.
 	LosslessTime eventloop.Time
