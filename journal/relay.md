@@ -53,6 +53,22 @@ Before any control loop sent a topology, a throwaway patch made each of a node's
 
 The first two rows differ by less than their seeds do. The gap of seed 13 was 709 ms at first: a mirror held an inherited keyframe until it knew of each other layer's first packet, and learned that of an unsubscribed layer only with the next periodic state.
 
+## With sections
+
+One run each, at 514cf9a8. The first row is `spread-all-hands.yaml` with `cluster.spreads_rooms`; the second has 12 rooms of six with `section_size: 2`, for 50 s. Neither violated a promise.
+
+| Run | Faults | Gap at p99: audio, video | Rejoins |
+|---|---|---|---|
+| `sim`, seed 13 | A kill and a pause | 488, 717 ms | 3, of which 2 without a fault |
+| `load`, seed 3 | A kill | 267, 448 ms | 0 |
+
+In the first, worst-1% stall was 1.80%, and good links had 92.7% quality.
+
+Two of 1,150 schedules of `search --spread --extended`, 900 of them with `--requests`, still have a late rejoin after a partition:
+
+- Seed 510629, 29 ms late. Two sections had been without an owner for 7 s, and an earlier rejoin had waived their evidence. The partition prolonged that outage, which the local term showed only 130 ms later. On one node `WasSenderMissing` covers this. Between sections it would need the senders' `AbsenceTime`, which does not cross.
+- Seed 510153, 506 ms late, for a paused screen on a lossy link. The cause was not found. A section counts as restored once its cameras are, whatever its screens do.
+
 ## What went wrong
 
 - A sender's round trip can be slightly negative. The decoder rejected that state, and the mirror expired after 5 s. The encoder now clamps what the decoder bounds.
