@@ -12,15 +12,15 @@ type keyRange struct{ key, end []byte }
 
 // footprint is what a transaction needs of a batch.
 type footprint struct {
-	// writes includes the keys of conditions, because no other transaction may write them.
-	writes    []keyRange
-	byteCount int
+	// Transactions may share the key of a condition, unless one of them writes it.
+	conditions, writes []keyRange
+	byteCount          int
 }
 
 // addTransaction returns the operations that request counts toward etcd's limit.
 func (f *footprint) addTransaction(request *pb.TxnRequest) int {
 	for _, condition := range request.Compare {
-		f.writes = append(f.writes, keyRange{condition.Key, condition.RangeEnd})
+		f.conditions = append(f.conditions, keyRange{condition.Key, condition.RangeEnd})
 		f.byteCount += len(condition.GetValue())
 	}
 	nestedCount := 0
@@ -46,15 +46,20 @@ func (f *footprint) addTransaction(request *pb.TxnRequest) int {
 // countIndependent returns how many leading transactions, from one to maxCount, can share a request, if each
 // may have maxCount operations. etcd evaluates all nested conditions first, and refuses a repeated write.
 func countIndependent(queue []queuedRequest, maxCount int) int {
-	var used keySet
+	var compared, written keySet
 	var needed footprint
 	for index, queued := range queue[:min(len(queue), maxCount)] {
-		needed.writes = needed.writes[:0]
-		if needed.addTransaction(queued.TxnRequest) > maxCount || needed.byteCount > maxBatchBytes || slices.ContainsFunc(needed.writes, used.hasOverlap) {
+		needed.conditions, needed.writes = needed.conditions[:0], needed.writes[:0]
+		if needed.addTransaction(queued.TxnRequest) > maxCount || needed.byteCount > maxBatchBytes ||
+			slices.ContainsFunc(needed.conditions, written.hasOverlap) ||
+			slices.ContainsFunc(needed.writes, written.hasOverlap) || slices.ContainsFunc(needed.writes, compared.hasOverlap) {
 			return max(1, index)
 		}
+		for _, condition := range needed.conditions {
+			compared.addRange(condition)
+		}
 		for _, write := range needed.writes {
-			used.addRange(write)
+			written.addRange(write)
 		}
 	}
 	return min(len(queue), maxCount)

@@ -32,6 +32,8 @@ func TestCountIndependentStopsAtWhatEtcdCannotNest(t *testing.T) {
 	}{
 		"repeated write":            {[]store.Transaction{a, b, a}, 2},
 		"condition on written key":  {[]store.Transaction{a, newUpdate("a", "c")}, 1},
+		"write of a compared key":   {[]store.Transaction{newUpdate("a", "c"), newDelete("a", "")}, 1},
+		"shared condition":          {[]store.Transaction{newUpdate("x", "a"), newUpdate("x", "b"), newUpdate("x", "x")}, 2},
 		"large transaction first":   {[]store.Transaction{large, a}, 1},
 		"large transaction later":   {[]store.Transaction{a, b, large}, 2},
 		"too many bytes":            {[]store.Transaction{a, longValue}, 1},
