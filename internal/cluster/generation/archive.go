@@ -99,6 +99,13 @@ func (a *Archive) replaceCopy(copied *roster.Copy, usageTime eventloop.Time) {
 	a.copies[copied.Header.Room] = &archivedCopy{Copy: copied, usageTime: usageTime, retiredEpoch: a.GetRetiredEpoch(copied.Header)}
 }
 
+// HandleRoleEnd starts the retention of the copy of room. The latest sweep may precede a long pause of the process.
+func (a *Archive) HandleRoleEnd(room string) {
+	if archived := a.copies[room]; archived != nil {
+		archived.usageTime = a.loop.Now()
+	}
+}
+
 func (a *Archive) isExpired(archived *archivedCopy) bool {
 	return a.loop.Now().Sub(archived.usageTime) > roster.Retention
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/schema"
+	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
@@ -184,5 +186,57 @@ func TestCopyThatWasSentDuringAStoreOutageRevivesNobody(t *testing.T) {
 			c.Loop.RunFor(pauseDuration)
 			checkRoomStaysEnded(t, c, memstore.New(), member)
 		})
+	}
+}
+
+func TestHolderThatWasPausedBeyondTheRetentionRestoresItsRoom(t *testing.T) {
+	t.Parallel()
+	for rank := range 3 {
+		t.Run(fmt.Sprint("rank ", rank), func(t *testing.T) {
+			t.Parallel()
+			c := controltest.New(t, controltest.Options{})
+			c.StartRoom(room, 3)
+			survivor := append(c.ListOwners(room), c.ListStandbys(room)...)[rank]
+			c.IsStoreDown = true
+			survivor.SetPaused(true)
+			crashOtherNodes(c, survivor)
+			c.Loop.RunFor(roster.Retention + 2*time.Minute)
+			survivor.SetPaused(false)
+			loseStore(c, memstore.New())
+			c.Loop.RunFor(2 * time.Second)
+			checkMemberCount(t, c, 3)
+		})
+	}
+}
+
+// No process can know that the roster has passed the survivor's copy. This is outside the fault model.
+func TestMembersLearnOfAChangeThatWasLostWithEveryTrace(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{})
+	members := c.StartRoom(room, 3)
+	owner, _ := c.GetRoles(room)
+	owner.SetPaused(true)
+	c.Loop.RunFor(5 * time.Second)
+	checkOperationCode(t, c, "remove", members[0], "")
+	previousID, seenVersion := c.ReadGeneration().ID, members[1].RosterVersion
+	members[1].IsOffline, c.IsStoreDown = true, true
+	crashOtherNodes(c, owner)
+	for _, gateway := range c.Gateways {
+		gateway.Restart()
+	}
+	resetAllConnections(c, owner)
+	// A restart of the watch loses its undelivered events, which this simulation does not.
+	c.Database.Apply(store.Transaction{Then: []store.Operation{schema.NewPrefixOperation(store.Delete, schema.TombstonePrefix)}})
+	owner.SetPaused(false)
+	loseStore(c, memstore.New())
+	c.Loop.RunFor(2 * time.Second)
+	socket := c.Dial(c.Gateways[0])
+	socket.Send(protocol.ClientMessage{Resume: &protocol.Resume{
+		ResumeToken: members[1].ResumeToken, Attempt: 1000, RosterVersion: seenVersion,
+	}})
+	c.WaitUntil(5*time.Second, "the resume is confirmed", func() bool { return slices.ContainsFunc(socket.Received, isConfirmedJoined) })
+	joined := socket.Received[slices.IndexFunc(socket.Received, isConfirmedJoined)].Joined
+	if !joined.IsReset || joined.Generation == previousID {
+		t.Fatalf("received %+v, expected a reset in another generation than %s", joined, previousID)
 	}
 }

@@ -133,6 +133,7 @@ func (s *standbyRoom) unregister() {
 
 func (s *standbyRoom) close() {
 	s.unregister()
+	s.node.archive.HandleRoleEnd(s.key.Name)
 	s.sendCommand(mediaplane.CloseRoom{Room: s.key})
 }
 
