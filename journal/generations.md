@@ -31,19 +31,22 @@ A standby asked two of three gateways at random, and could miss the one in its z
 
 ## Outdated reports of ended rooms
 
-**Problem.** A paused owner returned after a wipe and reported its roster. The room's final holders had restarted in turn, or had expired their copies,
-so the ended room returned with a removed member (`stale_report_test.go`).
+The first fix kept an ended room's final copy for as long as a dropped holder might report: a list in the header, dismissals from the archive, a predecessor for a reused name,
+and a handover at each drain. Each rule closed one path, and others stayed open. [Tombstones](tombstones.md) replaced all of it.
 
-**Choice.** The final state outlasts every earlier copy.
+## The time to open
 
-- The header lists `DroppedHolders`. Exposure records cannot serve, since they end when the clients acknowledge. The list delays no answer, release or deletion.
-- An ended room's copy stays while the list is not empty. After the retention, its node dismisses the listed grants itself; an acknowledgement restarts the retention, and a retirement does not.
-- A drain sends every ended room to a peer, as a released `Replication`. Rooms with an empty list go too, because a dismissed node keeps its copy for 10 minutes.
-  The drain awaits no reply, and is extended only while more than one batch of rooms with a list is unsent.
-- A report omits rosters that have expired since the last sweep. A margin of one sweep on the final copy was tried first, and failed `TestUnreportedRoomEnds`.
+`go run ./bench/generation` wipes all three store disks under 12,000 rooms on 12 nodes. The figure runs from the new generation's record to the last of 100 joins, on 32 cores that ran nothing else.
 
-Rejected without a trial: to ignore the report of a node that was silent, which loses a live room whose only surviving copy it has; and to keep the room owned,
-which costs a replication each second for every room of a crashed node.
+| Step | Reads and writes for each room before the opening | Three runs |
+|---|---|---|
+| Every holder reads the header and the members, and writes. After the opening every owner writes its header. | 5.3 and 2.4 | 13.0, 15.3, 31.8 s |
+| Owners go first, 62 headers share a read, an absent room needs no read of its members, and only a differing header is written afterwards | 0.6 to 1.0 and 1.0 | 8.4, 10.5, 12.4 s |
+| Transactions that only compare the same key share an etcd request | The same | 3.1, 3.6, 3.7 s, against 7.4, 18.4 and 28.1 s for the second row in the same session, on a contended host |
 
-**Limits.** The final state is still lost if its nodes all crash or stop together, or drain with no reachable peer; that is the documented loss of every copy.
-A standby that fails just before the release, and so is never dropped, is not listed. A peer that has a later meeting of the name ignores the earlier one's handover.
+The counts are from `BenchmarkGenerationOpening`. Its store has no throughput limit, so it predicted a gain of 3.5 times for the second row, and hid the third.
+The store's revision showed it: one for each room. Every report compares the waiting generation's key, and the batcher had treated a compared key as a written one.
+64 writes in flight for each node in place of 16 gave 1.35 s against 1.69 s for 3,000 rooms on a busy machine. That was not kept, since 400 nodes would queue 25,600 writes.
+
+On a busy machine, a gateway's longest callback fell from 15 ms to 4 to 7 ms with pages of 500 headers and without the garbage collection of the other simulated processes.
+A node with 1,000 owned rooms has callbacks of 14 to 20 ms in its ordinary periodic work, and of 21 to 22 ms during the wait. With 120 rooms it is 6 ms.

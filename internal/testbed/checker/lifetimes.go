@@ -21,6 +21,7 @@ func checkRoom(run *Run, roommates []*Subject, final *FinalRoster, calls []*APIC
 	checkMessages(run, roommates, verdict)
 	if lossAt, isDestroyed := run.DestroyedRooms[room.Index]; isDestroyed && run.ExcusesDestroyedRooms {
 		checkDestroyedRoom(run, roommates, final, lossAt, verdict)
+		checkRevivals(run, roommates, reads, final, verdict)
 		return
 	}
 	for _, subject := range roommates {

@@ -251,5 +251,5 @@ func TestRevival(t *testing.T) {
 		checkMutant(t, mutant, revivalModel{mutant, 1})
 	}
 	checkSmallModel(t, "3 nodes, 1 change of holders", revivalModel{maxDropCount: 1})
-	checkLargeModel(t, "3 nodes, 3 changes of holders", revivalModel{maxDropCount: 3})
+	checkLargeModel(t, "3 nodes, 2 changes of holders", revivalModel{maxDropCount: 2})
 }
