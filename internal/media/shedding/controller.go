@@ -88,7 +88,9 @@ func (c *Controller) Enable(readBusyTime func() time.Duration) { c.readBusyTime 
 func (c *Controller) HasBacklog() bool { return c.backlogTime > 0 }
 
 // GetBacklog returns the least mean wait of the packets in the last three intervals.
-func (c *Controller) GetBacklog() time.Duration { return min(c.meanDelays[0], c.meanDelays[1], c.meanDelays[2]) }
+func (c *Controller) GetBacklog() time.Duration {
+	return min(c.meanDelays[0], c.meanDelays[1], c.meanDelays[2])
+}
 
 // UpdateLevel returns the shedding level: 0 at full quality, and 8 with audio only.
 func (c *Controller) UpdateLevel(now eventloop.Time) float64 {
