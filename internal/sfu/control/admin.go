@@ -13,7 +13,7 @@ func (n *Node) handleAdminRequest(address string, request *wire.AdminRequest) {
 	}
 	switch r := n.getRoom(request.Room, request.Epoch); {
 	case request.Action == wire.AdminDrain:
-		n.startDrain()
+		n.moves.StartDrain()
 		reply(wire.AdminReply{})
 	case request.Action == wire.AdminGetCoverage:
 		reply(wire.AdminReply{Coverage: n.measureCoverage()})

@@ -1,5 +1,5 @@
 // Package control is the sans-IO control plane of a forwarding node. It passes each input to the package that
-// has its state, connects those packages, and decides which rooms the node takes and when they move.
+// has its state, connects those packages, and decides which rooms the node takes.
 //
 // Every input enters through [Node.HandleEnvelope], from another process, or [Node.HandleEvent], from a media worker.
 //
@@ -9,6 +9,7 @@
 //     and standbyRoom.promote turns the replica into an ownedRoom.
 //   - A further section of a room that spans nodes is an ownedRoom or standbyRoom too. Package spread connects them.
 //   - Package lookup finds or claims a room for a gateway, and package cleanup scans the store for abandoned rooms.
+//   - Package move decides when rooms go to their standbys, as in a drain.
 //   - Package scheduler assigns rooms to media workers, and package storeaccess observes the store.
 //
 // None of those packages refers to Node. docs/failover.md and docs/placement.md state the rules.

@@ -69,7 +69,7 @@ func (n generationReporter) WriteReport(target store.Store, generationID string,
 	record := n.self
 	if n.isExiting {
 		record.State = registry.StateRetired
-	} else if n.drain != nil && !n.drain.needsRegistration() {
+	} else if !n.moves.NeedsRegistration() {
 		record.State = registry.StateInactive
 	}
 	registry.WriteRecord(target, record, done)

@@ -70,7 +70,7 @@ func (n *Node) getLoad() wire.Load {
 	load := wire.Load{
 		ParticipantCount: n.participantCount, ReservedCount: n.reservedCount, GrowthCount: n.hintedCount + n.growth.GetCount(n.loop.Now()),
 		Capacity:   n.getResources().GetRoomCapacity().Count,
-		IsDraining: n.drain != nil, IsStalling: n.monitor.IsStalling(), IsMediaSilent: n.mediaPath.IsSilent(),
+		IsDraining: n.moves.IsDraining(), IsStalling: n.monitor.IsStalling(), IsMediaSilent: n.mediaPath.IsSilent(),
 		HasMediaFault: n.mediaPath.HasFault(), HasSizeSuspicion: n.mediaPath.HasSizeSuspicion(n.workers.GetLargePacketTime),
 		IsUnreliable:       n.mediaPath.IsUnreliable() || n.loop.Now() < n.unreliableUntil || n.monitor.HasRepeatedStalls(),
 		LongestStallMillis: int(n.monitor.GetLongestStall().Milliseconds()),

@@ -60,7 +60,7 @@ func (h roomHolder) GetKnownOwner(room string) roster.Grant { return h.node.getK
 func (h roomHolder) NewGrant(epoch profile.Epoch) roster.Grant { return h.node.newGrant(epoch) }
 
 func (h roomHolder) CanClaim(isLastResort bool) bool {
-	return h.node.hasRegistered && (h.node.drain == nil || isLastResort)
+	return h.node.hasRegistered && (!h.node.moves.IsDraining() || isLastResort)
 }
 
 func (h roomHolder) MayServeBeyondPartition(owner roster.Grant, hasWaitingClient bool) bool {

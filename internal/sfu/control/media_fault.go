@@ -37,7 +37,7 @@ func (n *Node) checkMediaPath() {
 	}
 	for _, r := range n.rooms.ListValues() {
 		if link := r.findHealthyTarget(); link != nil && n.mediaPath.ShouldMoveTo(link.Peer.Load) {
-			r.move = &move{startTime: n.loop.Now()}
+			r.mover.Start()
 		}
 	}
 }
@@ -45,7 +45,7 @@ func (n *Node) checkMediaPath() {
 // findHealthyTarget returns the standby to which a new move would go, if it has no fault and reaches a client of the room, or none is connected.
 func (r *ownedRoom) findHealthyTarget() *replication.Link {
 	link := r.standbys.GetMoveTarget()
-	if r.move != nil || link == nil || link.Peer.Load.HasMediaFault || link.Peer.Load.IsMediaSilent {
+	if r.mover.IsPending() || link == nil || link.Peer.Load.HasMediaFault || link.Peer.Load.IsMediaSilent {
 		return nil
 	}
 	if r.media.HasConnectedClient() && !link.CanReachAnyClient() {
@@ -65,7 +65,7 @@ func (r *ownedRoom) checkConnectionAttempts() {
 		return
 	}
 	if link := r.findHealthyTarget(); link != nil && (len(failed) >= detector.MinAffectedCount || connectedCount == 0 || r.canMoveFor(failed[0], link)) {
-		r.move = &move{startTime: r.node.loop.Now()}
+		r.mover.Start()
 	}
 }
 

@@ -23,6 +23,7 @@ import (
 	"github.com/curvato/steadycall/internal/sfu/gatewaylink"
 	"github.com/curvato/steadycall/internal/sfu/lookup"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+	"github.com/curvato/steadycall/internal/sfu/move"
 	"github.com/curvato/steadycall/internal/sfu/outbox"
 	"github.com/curvato/steadycall/internal/sfu/replication"
 	"github.com/curvato/steadycall/internal/sfu/room"
@@ -100,6 +101,7 @@ type Node struct {
 	payloads    *replication.Payloads
 	restarts    *scheduler.RestartQueue[*session.Session]
 	bursts      scheduler.BurstMeter
+	moves       *move.Planner
 
 	rooms        sorted.Map[string, *ownedRoom]
 	standbyRooms sorted.Map[string, *standbyRoom]
@@ -125,10 +127,7 @@ type Node struct {
 	isRegistering, hasRegistered bool
 	// isExiting means that the node has announced its exit.
 	isExiting bool
-	drain     *drain
-	// overloadTime is since when the participants have exceeded the capacity, or 0.
-	overloadTime eventloop.Time
-	takeovers    takeoverLog
+	takeovers takeoverLog
 	// unreliableUntil ends the detector.UnreliablePeriod after this node last lost a room unplanned.
 	unreliableUntil eventloop.Time
 	refusalCount    uint64
@@ -168,11 +167,12 @@ func New(config Config) *Node {
 		Loop: n.loop, Monitor: n.monitor, Network: config.Network, Registry: n.registry, Random: config.Random,
 		Region: config.Region, Zone: config.Zone, ListGateways: n.gateways.Describe,
 	}
+	n.startPlanner()
 	n.sections = section.NewService(section.Config{
 		Loop: n.loop, Random: config.Random, Candidates: config.Candidates, Fingerprint: config.Fingerprint,
 		Workers: n.workers, Restarts: n.restarts, HandleBacklog: n.handleSurge,
 		RecordStart: func() { n.bursts.RecordStart(n.loop.Now(), config.Workers.GetCount()) },
-		Monitor:     n.monitor, Cluster: n.cluster, MediaPath: n.mediaPath, GetDrainTime: n.getDrainTime,
+		Monitor:     n.monitor, Cluster: n.cluster, MediaPath: n.mediaPath, GetDrainTime: n.moves.GetDrainTime,
 		GetSuspicionTime: func() eventloop.RunningTime { return n.renewer.GetSuspicionTime() },
 		Store:            n.store.GetUnguarded(), IsStoreFailing: n.store.IsFailing,
 	})
@@ -195,26 +195,11 @@ func (n *Node) runMaintenance() {
 	for _, room := range n.rooms.ListValues() {
 		room.standbys.CheckStandbys()
 		room.roster.AdvanceEnforcement()
-		room.advanceMove()
+		room.mover.Advance()
 		room.media.CheckSupersession()
 		room.media.ReclaimClients()
 	}
-	switch {
-	case n.drain != nil:
-		n.drain.advancePlan()
-		n.drain.moveRooms()
-	case n.store.IsIsolated():
-		n.giveUpRooms()
-	case n.monitor.IsStarved():
-		n.shedRoom()
-	default:
-		n.relocateRooms()
-		n.moveRoomToMembers()
-		n.moveExcessRoom()
-		if n.restarts.GetCount() == 0 && !n.hasRecentTakeover() {
-			n.peers.Rebalance(n.reservedCount)
-		}
-	}
+	n.moves.Advance()
 }
 
 func (n *Node) send(address string, envelope *wire.Envelope) {

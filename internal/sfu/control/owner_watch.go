@@ -10,6 +10,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/sfu/detector"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+	"github.com/curvato/steadycall/internal/sfu/move"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -118,4 +119,28 @@ func (s *standbyRoom) HasOpenSession() bool {
 // HasCheckableClient implements detector.Clients.
 func (s *standbyRoom) HasCheckableClient() bool {
 	return slices.ContainsFunc(s.replica.ListMembers(), s.isCheckable)
+}
+
+// countOtherDrains returns the participants that this node is about to get from draining owners other than the one at address.
+func (n *Node) countOtherDrains(address string) (count int) {
+	for _, watch := range n.ownerWatches.ListValues() {
+		if !watch.peer.Load.IsDraining || watch.peer.Address == address {
+			continue
+		}
+		for _, s := range watch.rooms.ListValues() {
+			if status := s.replica.GetStatus(); status.IsSecond == status.IsFirstRetiring {
+				count += status.ReservedCount
+			}
+		}
+	}
+	return count
+}
+
+// checkClientsOfDrainingOwner obtains the acknowledgement that the owner awaits, on a node with little traffic of its own.
+func (w *ownerWatch) checkClientsOfDrainingOwner() {
+	if w.peer.Load.IsDraining && w.node.mediaPath.GetAcknowledgementAge() > move.MaxAcknowledgementAge/2 {
+		for _, s := range w.rooms.ListValues() {
+			s.evidence.CheckClients()
+		}
+	}
 }

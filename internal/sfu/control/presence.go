@@ -54,8 +54,8 @@ func (n *Node) moveUnservedRooms() {
 		return
 	}
 	for _, r := range n.rooms.ListValues() {
-		if r.move == nil && r.standbys.GetMoveTarget() != nil {
-			r.move = &move{startTime: n.loop.Now()}
+		if !r.mover.IsPending() && r.standbys.GetMoveTarget() != nil {
+			r.mover.Start()
 		}
 	}
 }

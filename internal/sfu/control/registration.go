@@ -42,7 +42,7 @@ func (n *Node) handleRegistryChange([]*registry.Node) {
 
 // registerSelf writes the node's record whenever the registry lacks it.
 func (n *Node) registerSelf() {
-	if n.isRegistering || n.isExiting || n.isRegistered() || n.drain != nil && !n.drain.needsRegistration() {
+	if n.isRegistering || n.isExiting || n.isRegistered() || !n.moves.NeedsRegistration() {
 		return
 	}
 	n.isRegistering = true

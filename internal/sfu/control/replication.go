@@ -2,7 +2,6 @@ package control
 
 import (
 	"iter"
-	"slices"
 
 	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/cluster/roster"
@@ -21,7 +20,7 @@ func (n *Node) startReplication() {
 		GetArchivedCopy: n.archive.GetCopy, HasStoreFailed: n.store.HasRecentlyFailed, IsUnserved: n.isUnserved,
 		WasStoreLate: n.store.WasRecentlyLate, ProbeStore: n.store.ReadProbeKey,
 		HasNoInput: func() bool { return n.cluster.HasNoInput() },
-		IsDraining: func() bool { return n.drain != nil },
+		IsDraining: func() bool { return n.moves.IsDraining() },
 	})
 	n.payloads = replication.NewPayloads(n.peers, n.retirements, n.isRoomHeld)
 }
@@ -57,8 +56,8 @@ func (n *Node) handleReplicationAck(ack *wire.ReplicationAck) {
 	if result.IsFirst {
 		r.media.AddStandbysToSessions()
 	}
-	if result.IsHandoverRefused && r.move != nil && r.move.target == link {
-		r.abortMove()
+	if result.IsHandoverRefused {
+		r.mover.HandleRefusal(link)
 	}
 }
 
@@ -88,18 +87,13 @@ func (r replicatedRoom) GetMember(id protocol.MemberID) *wire.MemberState {
 }
 func (r replicatedRoom) IterateMembers() iter.Seq[*wire.MemberState] { return r.roster.IterateStates() }
 
-func (r replicatedRoom) GetMove() replication.Move {
-	if r.move == nil {
-		return replication.Move{}
-	}
-	return replication.Move{IsPending: true, Target: r.move.target, IsOptional: r.move.isOptional}
-}
+func (r replicatedRoom) GetMove() replication.Move { return r.mover.GetMove() }
 
 func (r replicatedRoom) NewMessage() *wire.Replication {
 	n, now := r.node, r.node.loop.Now()
 	return &wire.Replication{
 		Room: r.key.Name, Owner: n.newGrant(r.key.Epoch), RosterVersion: r.roster.GetVersion(), ReservedCount: r.reservedCount,
-		HintLifetime: r.getHintLifetime(), IsDamped: now < r.dampedUntil, IsDraining: n.drain != nil,
+		HintLifetime: r.getHintLifetime(), IsDamped: now < r.dampedUntil, IsDraining: n.moves.IsDraining(),
 		LastSerial: r.media.GetLastSerial(), SendTime: int64(now), Data: r.roster.GetDataStatus(),
 		Sections: r.sections.GetDirectory(),
 	}
@@ -112,9 +106,7 @@ func (r replicatedRoom) NeedsStandbys() bool {
 func (r replicatedRoom) HandleDrop(link *replication.Link) { r.media.HandleStandbyDrop(link.Epoch) }
 
 func (r replicatedRoom) HandleAppointment() {
-	if r.move != nil && !slices.Contains(r.standbys.ListLinks(), r.move.target) {
-		r.move.target = nil
-	}
+	r.mover.HandleAppointment()
 	r.updateCounts()
 }
 

@@ -104,7 +104,7 @@ func (r *ownedRoom) admitMember() *protocol.Error {
 	refusal := resources.GetMemberCapacity().Admit(load, 1)
 	if refusal != nil {
 		n.refusalCount++
-		r.moveIfOutgrown()
+		r.mover.MoveIfOutgrown()
 	}
 	return refusal
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/detector"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+	"github.com/curvato/steadycall/internal/sfu/move"
 	"github.com/curvato/steadycall/internal/sfu/replication"
 	"github.com/curvato/steadycall/internal/sfu/room"
 	"github.com/curvato/steadycall/internal/sfu/section"
@@ -41,10 +42,7 @@ type ownedRoom struct {
 	// sections is hub in section 0, which is the room itself. In a further section, hub is nil.
 	sections spread.Coordinator
 	hub      *spread.Hub
-	move     *move
-	// relocation is nil unless this node lacks the capacity for the room, or another region is nearer to its members.
-	relocation   *relocation
-	regionChoice regionChoice
+	mover    *move.Room
 	// takeover is zero unless the room has come from a replica.
 	takeover section.Takeover
 	// isRecovered means that it was claimed with members and without one.
@@ -78,6 +76,7 @@ func (n *Node) addRoom(key mediaplane.RoomKey) *ownedRoom {
 	r.roster = n.rosters.NewRoom(key.Name, key.Epoch, r.logger, roomHost{r}, r.standbys)
 	r.media = section.New(n.sections, key, r.logger, r.roster, r.standbys)
 	r.startCoordinator()
+	r.mover = r.newMover()
 	r.timer = n.loop.RunAfter(roomTickInterval, r.runTick)
 	n.rooms.Put(key.Name, r)
 	return r
@@ -219,8 +218,8 @@ func (r *ownedRoom) yieldOwnership(owner roster.Grant) {
 		r.roster.GetWriter().Close()
 	}
 	var closeDelay time.Duration
-	if r.move != nil && r.move.target != nil {
-		closeDelay = handoverOverlap
+	if r.mover.GetMove().Target != nil {
+		closeDelay = move.HandoverOverlap
 	} else {
 		r.node.unreliableUntil = r.node.loop.Now().Add(detector.UnreliablePeriod)
 	}
@@ -239,6 +238,7 @@ func (r *ownedRoom) close(owner roster.Grant, closeDelay time.Duration) {
 	r.standbys.Close(owner)
 	r.updateCounts()
 	n.rooms.Delete(r.key.Name)
+	r.mover.Close()
 	n.gateways.SendToAll(&wire.Envelope{Location: &wire.Location{Room: r.key.Name, Owner: owner, DeniedEpoch: r.key.Epoch}})
 	if closeDelay == 0 {
 		r.sendCommand(mediaplane.CloseRoom{Room: r.key})
@@ -282,4 +282,6 @@ func (h roomHost) AdmitRoom(sizeHint int, refuse func(*protocol.Error)) bool {
 	return !h.room.reservation.needsAdmission || h.room.admitFirstJoin(sizeHint, refuse)
 }
 
-func (h roomHost) IsDeferringJoins() bool { return h.room.move != nil || h.room.reservation.isPending }
+func (h roomHost) IsDeferringJoins() bool {
+	return h.room.mover.IsPending() || h.room.reservation.isPending
+}

@@ -33,7 +33,7 @@ func (r *ownedRoom) applySizeVerdict(verdict detector.SizeVerdict) {
 	r.media.HandleSizeSuspicion(verdict.StartTime)
 	if link := r.findHealthyTarget(); link != nil && verdict.ShouldMoveTo(link.Peer.Load) {
 		r.logger.Warn("large packets of the room's clients are lost, and small ones are not; moving it")
-		r.move = &move{startTime: r.node.loop.Now()}
-		r.advanceMove()
+		r.mover.Start()
+		r.mover.Advance()
 	}
 }

@@ -66,7 +66,7 @@ func (n *Node) handleReplication(address string, message *wire.Replication) {
 			break
 		}
 		// A handover that was delayed may have been revoked since. The owner repeats one that it still requests.
-		if message.IsHandover && n.drain == nil && n.loop.Now().Sub(s.watch.peer.GetContactTime()) < detector.SuspicionTimeout {
+		if message.IsHandover && !n.moves.IsDraining() && n.loop.Now().Sub(s.watch.peer.GetContactTime()) < detector.SuspicionTimeout {
 			s.promote(true)
 			return
 		}

@@ -94,8 +94,8 @@ func (n *Node) measureCoverage() *wire.Coverage {
 func (n *Node) GetStatus() Status {
 	status := Status{
 		GenerationWait: n.store.DescribeWait(),
-		IsReady:        n.isRegistered() && n.drain == nil && !n.store.IsIsolated() && !n.isUnserved() && !n.mediaPath.IsOutOfService(),
-		IsDraining:     n.drain != nil, ParticipantCount: n.participantCount, Load: n.getLoad(), CPUUtilization: n.workers.GetUsage().Utilization,
+		IsReady:        n.isRegistered() && !n.moves.IsDraining() && !n.store.IsIsolated() && !n.isUnserved() && !n.mediaPath.IsOutOfService(),
+		IsDraining:     n.moves.IsDraining(), ParticipantCount: n.participantCount, Load: n.getLoad(), CPUUtilization: n.workers.GetUsage().Utilization,
 		TakeoverCount: n.takeovers.takeoverCount, HandoverCount: n.takeovers.handoverCount,
 		RefusalCount: n.refusalCount, RejoinCount: n.sections.GetRejoinCount(), EventCounters: n.rosters.GetEventCounters(),
 		RecentTakeovers: slices.Clone(n.takeovers.recent), Workers: n.workers.ListReplies(),

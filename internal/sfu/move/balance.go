@@ -1,0 +1,43 @@
+package move
+
+import (
+	"slices"
+
+	"github.com/curvato/steadycall/internal/cluster/placement"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/sfu/detector"
+	"github.com/curvato/steadycall/internal/sfu/replication"
+)
+
+// moveExcessRoom starts to move one room of a node whose rooms have outgrown the guess that placed them.
+// Rooms with a size hint, and those that have moved before, stay: a move costs its clients a short gap.
+func (p *Planner) moveExcessRoom() {
+	var peerLoads []wire.Load
+	for _, candidate := range p.Peers.ListCandidates() {
+		peer := p.Monitor.GetPeer(candidate.Address)
+		if peer.IsUp(detector.StandbyTimeout) && !peer.Load.IsDraining && !peer.Load.IsDegraded() && candidate.Region == p.Self.Region {
+			peerLoads = append(peerLoads, peer.Load)
+		}
+	}
+	if len(peerLoads) < replication.MinPeerCount || p.HasRecentTakeover() {
+		return
+	}
+	load, rooms := p.GetLoad(), p.rooms.ListValues()
+	if !placement.HasExcessLoad(load, peerLoads) || slices.ContainsFunc(rooms, func(r *Room) bool { return r.move != nil }) {
+		return
+	}
+	var largest *Room
+	for _, r := range rooms {
+		target, state := r.Standbys.GetMoveTarget(), r.GetState()
+		if state.IsHinted || state.TakeoverTime != 0 || target == nil || p.Peers.GetRegion(target.Address) != p.Self.Region ||
+			!placement.IsWorthMoving(load, target.Peer.Load, state.ParticipantCount) {
+			continue
+		}
+		if largest == nil || state.ParticipantCount > largest.GetState().ParticipantCount {
+			largest = r
+		}
+	}
+	if largest != nil {
+		largest.Start()
+	}
+}

@@ -1,0 +1,129 @@
+// Package move decides when a node hands its rooms to their standbys: in a drain, for capacity, towards their
+// members' region, and when it is starved or isolated from the store. docs/placement.md states the rules.
+//
+// Invariants:
+//   - A room has at most one move, and its target is a standby that the committed header has named.
+//   - A move that has not completed within abortTimeout of its latest wait is aborted, and the room's joins proceed.
+package move
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/generation"
+	"github.com/curvato/steadycall/internal/cluster/liveness"
+	"github.com/curvato/steadycall/internal/cluster/placement"
+	"github.com/curvato/steadycall/internal/cluster/registry"
+	"github.com/curvato/steadycall/internal/cluster/sorted"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/sfu/detector"
+	"github.com/curvato/steadycall/internal/sfu/replication"
+	"github.com/curvato/steadycall/internal/sfu/scheduler"
+	"github.com/curvato/steadycall/internal/sfu/session"
+	"github.com/curvato/steadycall/internal/sfu/storeaccess"
+)
+
+const (
+	// abandonTimeout is how long a node that is isolated from the store keeps a call that no standby can take.
+	// Its members then rejoin elsewhere.
+	abandonTimeout = 10 * time.Second
+)
+
+// Config is the environment of a Planner.
+type Config struct {
+	Loop   *eventloop.Loop
+	Logger *slog.Logger
+	// Interval is the time between two calls of Planner.Advance.
+	Interval time.Duration
+	// Self is the node's record in Registry.
+	Self      *registry.Node
+	Registry  *registry.View
+	Distances *placement.Distances
+	Monitor   *liveness.Monitor
+	Peers     *replication.Peers
+	Store     *storeaccess.Access
+	Archive   *generation.Archive
+	MediaPath *detector.MediaPath
+	Restarts  *scheduler.RestartQueue[*session.Session]
+
+	GetOccupancy      func() scheduler.Occupancy
+	GetLoad           func() wire.Load
+	GetResources      func() placement.Resources
+	CountStandbyRooms func() int
+	// IsUnserved reports that no gateway reaches the node, and IsRecovering that a burst of work may delay its replies.
+	IsUnserved, IsRecovering, HasRecentTakeover, IsRegistered func() bool
+	// RegisterSelf writes the node's record if Registry lacks it.
+	RegisterSelf func()
+}
+
+// Planner has the moves of one node.
+type Planner struct {
+	Config
+	rooms sorted.Map[string, *Room]
+	drain *drain
+	// overloadTime is since when the participants have exceeded the capacity, or 0.
+	overloadTime eventloop.Time
+}
+
+// NewPlanner returns a Planner without rooms.
+func NewPlanner(config Config) *Planner { return &Planner{Config: config} }
+
+// IsDraining reports whether a drain has started. It stays true after the drain's end.
+func (p *Planner) IsDraining() bool { return p.drain != nil }
+
+// NeedsRegistration reports whether the registry must have the node's record. A drain ends that.
+func (p *Planner) NeedsRegistration() bool {
+	return p.drain == nil || !p.drain.isUnregistering && p.rooms.GetCount() > 0
+}
+
+// Advance starts the moves that the node's state calls for.
+func (p *Planner) Advance() {
+	switch {
+	case p.drain != nil:
+		p.drain.advancePlan()
+		p.drain.moveRooms()
+	case p.Store.IsIsolated():
+		p.giveUpRooms()
+	case p.Monitor.IsStarved():
+		p.shedRoom()
+	default:
+		p.relocateRooms()
+		p.moveRoomToMembers()
+		p.moveExcessRoom()
+		if p.Restarts.GetCount() == 0 && !p.HasRecentTakeover() {
+			p.Peers.Rebalance(p.GetOccupancy().ReservedCount)
+		}
+	}
+}
+
+// shedRoom starts to move one room of a starved node, whose pauses may be too short for a takeover.
+func (p *Planner) shedRoom() {
+	for _, r := range p.rooms.ListValues() {
+		link := r.Standbys.GetMoveTarget()
+		if r.move != nil || link == nil {
+			continue
+		}
+		// A standby that was unreliable earlier is still better than this node is now.
+		if load := link.Peer.Load; !load.IsStalling && !load.IsMediaSilent && !load.IsRecovering && load.GetFreeCount() >= 0 {
+			r.Start()
+			r.Advance()
+			return
+		}
+	}
+}
+
+// giveUpRooms moves the rooms of an isolated node, which can commit no join or leave.
+func (p *Planner) giveUpRooms() {
+	isOverdue := p.Store.GetIsolationAge() > abandonTimeout
+	for _, r := range p.rooms.ListValues() {
+		switch target := r.Standbys.GetMoveTarget(); {
+		case r.move != nil:
+		case target != nil && !target.Peer.Load.IsStoreUnreachable:
+			r.Start()
+			r.Advance()
+		case isOverdue || r.Media.GetMemberCount() == 0:
+			r.Yield()
+		}
+	}
+}
