@@ -71,3 +71,24 @@ Three runs each on an otherwise idle 32-core machine, p99 in milliseconds. The w
 | a290d19c, after | 104; 89; 97 | 488; 125; 52 | 485; 158; 52 | 1,212; 787; 20 |
 
 The host disturbed the first two later runs, so they do not show whether pacing the scrub suffices.
+
+## A mute took 730 ms just after a node's crash
+
+That is `claimWindow` and a commit. A crash makes all of the node's rooms commit at once. One reply over 100 ms counted
+as the sign of a partition that had just healed, so each drop of the dead standby waited 700 ms, and a mute for that drop.
+In virtual time, a late reply and a kill reproduce it at 710 ms.
+
+A restriction now ends a window whose only cause is a late reply. The cost is a rejoin if that standby has indeed taken
+over, behind a firewall that rejects connections, and no transaction has failed. A silent standby keeps its window.
+Skipping the window only in rooms without media would have fixed the benchmark, and no call.
+
+`bench/control` now also makes requests in the 10 s after the kill. At 512f27a9, p99 in milliseconds:
+
+| Wait of the vCPUs, s | Healthy: mute, removal | After the kill | A minute later |
+|---|---|---|---|
+| 471 | 159, 174 | 236, 211 | 82, 73 |
+| 110 | 37, 37 | 67, 88 | 45, 48 |
+| 35 | 30, 27 | 84, 78 | 36, 48 |
+
+Nothing was changed for the last column. With a node down, a mute takes under 30 ms in virtual time, and the slow seconds
+of the first run are slow for chat too. So the earlier 158 and 488 ms were most likely the host's.
