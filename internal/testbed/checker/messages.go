@@ -86,6 +86,7 @@ func (c *messageCheck) addViolation(subject *Subject, at time.Duration, format s
 func (c *messageCheck) collectDeliveries(receiver *Subject) {
 	var lastIndex uint64
 	var previousAt time.Duration
+	lastSequences := map[*Subject]int{}
 	for position, delivery := range receiver.Record.Deliveries {
 		if delivery.IsGap {
 			if c.isDestroyedIndex(lastIndex, previousAt) {
@@ -102,7 +103,7 @@ func (c *messageCheck) collectDeliveries(receiver *Subject) {
 		entry := sent[delivery.Sequence-1]
 		// A sender repeats a message without an echo, which gets a second index if its entry was lost.
 		lossAt := min(c.findLossTime(entry.At, entry.Index), c.findLossTime(entry.At, delivery.Index))
-		mayHaveTwoIndexes := lossAt != scenario.Forever && entry.EchoAt >= lossAt
+		mayHaveTwoIndexes := lossAt != scenario.Forever && entry.EchoAt >= lossAt && entry.sender.hasGapSince(lossAt)
 		switch _, isRepeat := entry.positions[receiver]; {
 		case isRepeat:
 			c.addViolation(receiver, delivery.At, "received %s twice", entry)
@@ -114,7 +115,10 @@ func (c *messageCheck) collectDeliveries(receiver *Subject) {
 			c.addViolation(receiver, delivery.At, "received %s with index %d", entry, delivery.Index)
 		case delivery.Index <= lastIndex:
 			c.addViolation(receiver, delivery.At, "received %s with index %d, after index %d", entry, delivery.Index, lastIndex)
+		case entry.sequence < lastSequences[entry.sender]:
+			c.addViolation(receiver, delivery.At, "received %s after message %d", entry, lastSequences[entry.sender])
 		}
+		lastSequences[entry.sender] = entry.sequence
 		if c.isDestroyedIndex(entry.Index, entry.At) {
 			entry.Index = delivery.Index
 		} else if !c.isDestroyedIndex(delivery.Index, entry.At) || entry.Index == 0 {
@@ -123,6 +127,13 @@ func (c *messageCheck) collectDeliveries(receiver *Subject) {
 		lastIndex, previousAt = delivery.Index, entry.At
 		entry.positions[receiver], entry.committedAt = position, min(entry.committedAt, delivery.At)
 	}
+}
+
+// hasGapSince reports whether s was told of a gap at or after start, or its call ended.
+func (s *Subject) hasGapSince(start time.Duration) bool {
+	return !s.isPresentAtEnd || slices.ContainsFunc(s.Record.Deliveries, func(delivery Delivery) bool {
+		return delivery.IsGap && start <= delivery.At
+	})
 }
 
 // findLossTime returns when the message with index, sent at sentAt, lost its last copy, or scenario.Forever.
@@ -147,9 +158,13 @@ func (c *messageCheck) isAvailable(entry *message, at time.Duration) bool {
 
 // isLossReported reports whether entry was destroyed, and receiver has had the notice that the servers can give. They
 // learn of the loss from a member that has seen entry, or from its sender's timeout, so the gap can be out of position.
+// No loss explains that receiver had skipped entry before it.
 func (c *messageCheck) isLossReported(entry *message, receiver *Subject, lastGapAt time.Duration) bool {
 	lossAt := c.findLossTime(entry.At, entry.Index)
-	if lossAt == scenario.Forever {
+	precedesLoss := func(later Delivery) bool {
+		return !later.IsGap && entry.Index != 0 && later.Index > entry.Index && entry.At <= later.At && later.At < lossAt
+	}
+	if lossAt == scenario.Forever || slices.ContainsFunc(receiver.Record.Deliveries, precedesLoss) {
 		return false
 	}
 	return lastGapAt >= lossAt || !entry.sender.isPresentAtEnd && receiver.getWorkingTime(lossAt) < memberTimeout+maxSettledLag

@@ -232,6 +232,20 @@ func TestDataMessages(t *testing.T) {
 			r.Records[0].Deliveries = append(r.Records[0].Deliveries, Delivery{At: 59 * second, IsGap: true})
 			r.Records[0].SentMessages[2].Index, r.Records[2].Deliveries[2].Index = 5, 5
 		}, ""},
+		"two indexes of a destroyed message without a gap": {func(r *Run) {
+			destroyMessages(r, 3, 4)
+			r.Records[0].SentMessages[2].Index, r.Records[2].Deliveries[2].Index = 5, 5
+		}, "with index 4"},
+		"skipped before the loss": {func(r *Run) {
+			destroyMessages(r, 1, 3)
+			r.Records[2].Deliveries = slices.Insert(r.Records[2].Deliveries, 2, Delivery{At: 59 * second, IsGap: true})
+			dropDelivery(r, 0)
+		}, "never received message 2 of m0"},
+		"destroyed messages of one sender are reordered": {func(r *Run) {
+			destroyMessages(r, 1, 4)
+			deliveries := r.Records[2].Deliveries
+			r.Records[2].Deliveries = []Delivery{deliveries[2], {At: 60 * second, IsGap: true}, deliveries[0], deliveries[1]}
+		}, "after message 3"},
 		"gap in another position": {func(r *Run) {
 			destroyMessages(r, 3, 4)
 			addGap(r, 2)
