@@ -1,0 +1,50 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { launchChromium, launchFirefox } from '../harness/browsers.js';
+import { Call } from '../harness/call.js';
+import { Cluster } from '../harness/cluster.js';
+import { waitUntil } from '../harness/process.js';
+
+/** The limits of the gaps after the loss of a region. */
+const MAX_AUDIO_GAP_MS = 1500;
+const MAX_VIDEO_GAP_MS = 3000;
+
+test('a call between two regions keeps its sessions through the loss of each in turn', async (context) => {
+  const cluster = await Cluster.start(context, '--regions', 'us,eu,in');
+  // The third region only keeps the store's majority.
+  for (const node of cluster.processes.filter(({ role, region }) => role === 'sfu' && region === 'in'))
+    cluster.failProcess(node, 'SIGTERM');
+  const call = new Call(cluster);
+  await call.addClient(await launchChromium(context), 'chromium', { region: 'us' });
+  await call.addClient(await launchFirefox(context), 'firefox', { region: 'eu' });
+  await call.waitForMedia();
+
+  for (const region of ['us', 'eu']) {
+    assert.equal((await cluster.waitUntilProtected(call.room, 2)).region, region);
+    await waitUntil(`the standbys are in ${region} and in another region`, async () => {
+      const [near, far] = await cluster.waitForStandbys(call.room, 2);
+      return near.region === region && far.region !== region;
+    });
+    const lost = cluster.processes.filter((other) => other.region === region);
+    const [faultTime] = lost.map((target) => cluster.failProcess(target, 'SIGSTOP'));
+    try {
+      for (const client of call.clients) {
+        const { audioMs, videoSlotMs } = await client.measureGaps(faultTime, call.getRemoteTiles(client));
+        const summary = `without ${region}: ${client.identity}'s audio gap is ${audioMs} ms, video gap ${videoSlotMs} ms`;
+        context.diagnostic(summary);
+        assert.ok(audioMs <= MAX_AUDIO_GAP_MS && videoSlotMs <= MAX_VIDEO_GAP_MS, summary);
+      }
+      await call.waitForMedia();
+      await cluster.waitUntilProtected(call.room, 2);
+    } finally {
+      for (const { pid } of lost) process.kill(pid, 'SIGCONT');
+    }
+    await waitUntil(`the processes of ${region} are ready`, async () => {
+      const replies = await Promise.all(lost.map(({ statusUrl }) => fetch(new URL('readyz', statusUrl))));
+      return replies.every(({ ok }) => ok);
+    });
+    cluster.processes.push(...lost);
+  }
+  await call.waitForMedia();
+  await call.assertUninterrupted();
+});
