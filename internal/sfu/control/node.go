@@ -156,7 +156,7 @@ func New(config Config) *Node {
 	n.rosters = room.NewService(room.Config{
 		Loop: n.loop, GetRunningTime: n.monitor.GetRunningTime, Gateways: n.gateways, NewGrant: n.newGrant,
 		Clock: n.clock, GetGeneration: n.store.GetOpenRecord, IsStoreFailing: n.store.IsFailing,
-		IsStoreRecovering: n.store.IsRecovering, IsRegionCutOff: n.isRegionCutOff,
+		IsStoreRecovering: n.store.IsRecovering, IsAnyRegionCutOff: n.isAnyRegionCutOff,
 		SettleOutage: func() { n.creditOutage(0) }, TrackRetirement: n.trackRetirement, SendDismissal: n.sendDismissal,
 		DataRates: config.DataRates, GetPayloadCache: n.payloads.GetCache, PostEvent: config.PostRoomEvent,
 	})

@@ -9,7 +9,7 @@ import (
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
-// A region is cut off after regionSilenceTimeout without a reply. Its members' timeouts then wait for up to
+// A region is cut off after regionSilenceTimeout without a reply. The members' timeouts then wait for up to
 // maxPartitionDuration. A longer one lists for longer those that have vanished with a lost region.
 const regionSilenceTimeout, maxPartitionDuration = 3 * time.Second, 10 * time.Minute
 
@@ -30,6 +30,15 @@ func (n *Node) isRegionCutOff(region string) bool {
 	replyTime, isKnown := n.regionReplyTimes[region]
 	silence := n.monitor.GetRunningTime().Sub(replyTime)
 	return isKnown && region != n.self.Region && silence > regionSilenceTimeout && silence < maxPartitionDuration
+}
+
+func (n *Node) isAnyRegionCutOff() bool {
+	for region := range n.regionReplyTimes {
+		if n.isRegionCutOff(region) {
+			return true
+		}
+	}
+	return false
 }
 
 // updateRegions follows a change of the registry.

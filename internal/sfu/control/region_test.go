@@ -215,12 +215,11 @@ func TestPartitionBetweenRegionsTimesNobodyOutForTenMinutes(t *testing.T) {
 	isListed := func(client *controltest.Client) bool {
 		return slices.ContainsFunc(c.ReadRoster("room").Members, func(m protocol.Member) bool { return m.ID == client.MemberID })
 	}
-	c.WaitUntil(45*time.Second, "the member in the owner's region times out", func() bool { return !isListed(local) })
-	c.Loop.RunFor(9*time.Minute + 30*time.Second)
-	if !isListed(remote) {
-		t.Fatal("the member in the region that is cut off has timed out within 10 minutes")
+	c.Loop.RunFor(10 * time.Minute)
+	if !isListed(remote) || !isListed(local) {
+		t.Fatalf("listed after 10 minutes: the remote member %t, the local one %t, expected both", isListed(remote), isListed(local))
 	}
-	c.WaitUntil(2*time.Minute, "the remote member times out", func() bool { return !isListed(remote) })
+	c.WaitUntil(time.Minute, "both members time out", func() bool { return !isListed(remote) && !isListed(local) })
 }
 
 func TestRetireTakesARegion(t *testing.T) {

@@ -68,10 +68,10 @@ func (m *Member) mayAwaitSaturatedGateway() bool {
 	return link != nil && link.IsSaturated() && !link.IsSilent()
 }
 
-// mayAwaitPartition reports whether the member may be unable to reach this node because its whole region is.
+// mayAwaitPartition reports whether the member may be beyond a partition between regions. That includes a member of
+// any region that a gateway and a previous owner on the other side still serve.
 func (m *Member) mayAwaitPartition() bool {
-	region := m.state.Record.Region
-	return region != "" && m.room.service.config.IsRegionCutOff(region)
+	return m.state.Record.Region != "" && m.room.service.config.IsAnyRegionCutOff()
 }
 
 // setAbsence replicates duration, so that a takeover does not restart the timeout.

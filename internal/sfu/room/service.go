@@ -27,8 +27,8 @@ type Config struct {
 	IsStoreFailing func() bool
 	// IsStoreRecovering reports whether the generation after that of GetGeneration waits to open.
 	IsStoreRecovering func() bool
-	// IsRegionCutOff reports whether the members in a region must not time out, because no node there answers.
-	IsRegionCutOff func(region string) bool
+	// IsAnyRegionCutOff reports whether no member may time out, because no node of some region answers.
+	IsAnyRegionCutOff func() bool
 	// SettleOutage calls CreditOutage on every room, if the store has had an outage since the previous call.
 	SettleOutage func()
 
