@@ -15,6 +15,7 @@ func TestLevelFollowsABacklogThatDoesNotDrain(t *testing.T) {
 	}{
 		"no backlog":         {[]int{5, 5, 5, 5, 5}, 0, 0},
 		"garbage collection": {[]int{0, 80, 80, 0}, 0, 0.5},
+		"short collection":   {[]int{0, 80, 0, 0}, 0, 0.2},
 		"pause that drains":  {[]int{0, 400, 250, 100, 0}, 0, 0.2},
 		"small backlog":      {[]int{0, 32, 32, 32}, 2, 2},
 		"growing backlog":    {[]int{0, 80, 90, 100}, 5, 5},
