@@ -61,3 +61,49 @@ An exposure record does not cover these, since it ends when the clients acknowle
 Not bugs, as far as tested: 300 schedules of invalid `data`, `applied` and `resume` fields, beside restarts, outages and
 store losses, caused no panic, and no gap or loss for other members.
 A removed member's messages that wait for the byte budget are delivered after the removal's 200.
+
+# Review of the tests that changed since a844f4a3
+
+Another reviewer, who wrote none of these changes, read the diff of every modified or deleted test, of the testbed and of `repro-scripts.patch`, and the lines removed from tests
+that were added since. No existing scenario or report changed. No test that passed has got an expected-failure marker. Four Go test names have gone, all listed in `replaced-tests-*.md`.
+
+## Restored
+
+| Test | Weakness | Now |
+|---|---|---|
+| The checker: a second index (unlisted) | It no longer needed a gap at the sender. | It needs one since the loss. The earlier rule, a gap before the echo, failed 1 of 2,000 schedules, in which the gap came 6 ms later, as the protocol now allows. |
+| The checker: a sender's order (unlisted) | Destroyed messages were exempt. | Each receiver's deliveries are checked. |
+| The checker: a gap out of position | It also excused a message that was skipped *before* the loss. In `load` that was any message of the run so far. | Such a skip is a violation. |
+| `TestLevelFollowsABacklogThatDoesNotDrain` (unlisted) | Its collection became longer, and its limit 0.5 in place of 0.2. | Both cases. The other rows follow the controller's new thresholds. |
+
+Each rule of the checker has a case that its previous version accepts. They ran in a scratch build that adds a silent node, a crash and a loss of the store to each schedule of `search --requests`
+(seeds from 7700000 and 7701000). Of 2,000 schedules, 739 destroyed a message, and no other broke the promise about messages. Two had late rejoins, and one was the stated limit of a rollback whose witnesses are cut off.
+
+## Eased, and not restored
+
+| Change | Verdict |
+|---|---|
+| `TestRemovalInLongEndedRoomSurvivesLossOfStore` after a rolling restart | It accepts the refusal of all earlier tokens again, which the first review had undone. The handover that kept the revocation is deleted. The token stays refused, unless an operator runs `accept-earlier-tokens`. |
+| `controltest` keeps media flowing while a control loop is behind | More lenient, and closer to the real workers. The five tests that use it pass without it at their own seeds. Without it, `TestFaultsDoNotSpreadAmongNodesWithLimitedCPU` fails with `-cluster-seed` 2 and 5, as at a844f4a3. Their passing now is no gain of the product. |
+| The interim replies' test: a hang is 2.1 s, and was 1.1 s (unlisted) | It follows `maxLag`, which is documented. A hang of only the control loop is taken over 2 s later than at a844f4a3. |
+| The black-box checker lets a gap follow its position (unlisted) | It now needs the loss of the store and a node, so it is stricter on the whole. |
+| The large revival model has two changes of holders in place of three | Three did not finish. |
+
+## Accepted
+
+| Change | Reason |
+|---|---|
+| The index may fall after a gap, and a gap may await the sender's timeout | Both need a destroyed message, and are in the protocol. A run that ends within 30 s of the loss does not check the latter. |
+| The simulator asks the nodes which messages they have mirrored | A node that mirrors nothing would be excused, but would fail `TestChangeOfOwnerDuringALossOfTheStoreLosesNoMessage`. |
+| With regions, simulated clients race gateways, and their tokens name their region | Both SDKs race. The simulator models that race, and does not run their code. Results assume a token service that knows each region. |
+| Clients in the region tests report silence; nobody times out while a region is cut off | Both follow the product, and the tests are new. |
+| Convergence by section; three keys with the tombstone; the video slot in browsers | As strict, or stricter |
+| The deleted cases for servers of 7f5a4ee | Releases do not mix. |
+| `repro-scripts.patch` | It follows the design's breaks. With `store.expects_data`, `roster/33` no longer tests the default. `operator/03` now requires the old process's refusal. |
+
+## The product
+
+- **Host commands.** The owner skipped its check of the sender for any used sequence. A removed host could so end the room, and a different mute with a used sequence left the microphone on.
+  A repetition must now equal its command (`command_sequence_test.go`).
+- **Tombstones.** A reading found nothing beyond the limits in [tombstones.md](tombstones.md).
+- **Sections and the relay** need `TESTBED_SECTION_SIZE`. Without it no section opens, no worker gets a route, and relay datagrams are dropped. No token can name a section.
