@@ -106,7 +106,10 @@ func (o Options) DrawSchedule(seed uint64) Schedule {
 		schedule.Cluster = addKey(schedule.Cluster, "section_size", drawOne(newRandom(sectionStreamIndex), "1", "2", "2"))
 	}
 	if o.HasRequests {
-		schedule.drawRequests(newRandom(requestStreamIndex), faultTimes)
+		requestRandom := newRandom(requestStreamIndex)
+		if schedule.drawRequests(requestRandom, faultTimes); o.IsExtended {
+			schedule.drawRevival(requestRandom)
+		}
 	}
 	if o.HasLimitedCPU {
 		schedule.drawCPUShortage(newRandom(cpuStreamIndex))
