@@ -55,5 +55,5 @@ The guess is that the relays complete every connection attempt that they held ba
 | Finding | Outcome |
 |---|---|
 | A client that lost its gateway with its owner, within 3 s of a subscription, rejoined although it had media | It now probes its gateway at the takeover. |
-| Chromium sometimes decodes a new owner's keyframe without a report from the encoded transform. A merged tile then froze for good. | The slot follows the listed SSRC. It had occurred in 3 of 11 runs, and in none of 9 afterwards. |
+| Chromium sometimes decodes a new owner's keyframe without a report from the encoded transform. A merged tile then froze for good. | The slot follows the listed SSRC. It had occurred in 3 of 12 runs, and in none of 9 afterwards. |
 | On saturated cores, Chromium got Firefox's video 3.6 s after the loss in 4 of about 25 runs. In the traced one, Firefox had restarted ICE and the keyframe came 3.1 s after the takeover, which is the limiter's window. | Open. The test is therefore in `experiments/` and not in CI. |
