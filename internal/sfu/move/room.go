@@ -114,6 +114,10 @@ func (r *Room) Advance() {
 	if link == nil || r.Standbys.IsAppointing() && !r.planner.Store.IsIsolated() {
 		return
 	}
+	// A target whose reply is late may have taken over. A second takeover would make the clients rejoin.
+	if r.move.isOptional && r.move.target != nil && link != r.move.target {
+		return
+	}
 	if link != r.move.target && !link.HasHistory() && r.canAwaitHistory() {
 		return
 	}
