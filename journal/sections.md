@@ -50,3 +50,50 @@ A join takes the first section with space in its region. Otherwise the writer ha
 - Every section had to answer every restriction, so one unreachable section made all of them pending.
 - Each section counted its revisions from 1, so one that was opened again would have refused its feed.
 - The simulator put a node's datagram to itself into the inbox that it was iterating over, which looked like a reused SRTP nonce (seed 108).
+- Two faults of any room showed only with sections, which have more holders without media, and move between regions more often:
+  a standby never took a room without media whose owner had restarted in another region (seed 520445), and an optional move told a second standby to take over when the first one's reply was late (seed 520288).
+
+## Checks
+
+`internal/sfu/spread` has a random test in which no client acknowledges anything, so an enforced restriction must have reached the workers of every node, paused ones included.
+Nine mutants each fail a test of that package: no relay rule, no wait for sections, no bound on member IDs, no stored position, no unsettled leaves, settling with leaves, no void tokens, no end of an unlisted section, and absence from the header. The exhaustive models have no sections.
+
+## Results
+
+One run each, in `sim` with `cluster.spreads_rooms: true`. Neither scenario has run in `load`.
+
+| Scenario | Admitted | Violations | Stall | Gaps at p99 | Rejoins |
+|---|---|---|---|---|---|
+| `large-meeting.yaml` | 1,000 | 0 | Worst 1%: **2.27%**, against a goal of 1.5% | 477 and 669 ms | 2, both without a fault |
+| `spread-all-hands.yaml` | 380 | 0 | Good links: 0.09%, at 92.7% quality | 488 and 717 ms | 3 |
+
+Of the 2.27%, 1.74 are collapses of the receivers' own weak downlinks, 0.30 the start of tiles, and 0.10 failovers. That run takes 14 minutes and about 5 GB.
+Three drains during the joins of a room of 150 moved 75 members. No session was replaced, but the lone speaker asked for one ICE restart. Another microphone of its own section was heard only after 500 ms.
+
+Failed schedules of `steadycall search`, on the same seeds:
+
+| Options, first seed, count | With `--spread` | Without |
+|---|---|---|
+| `--requests --extended`, 2000, 1,200 (an earlier build) | 2 on promise 3, 1 on promise 2 (fixed in the relay), 1 on convergence | 1 on convergence |
+| `--requests --extended`, 10000, 1,500 | 2 on promise 3, 1 on convergence | 2 on convergence |
+| `--requests --regions`, 20000, 600 | 3 on promise 3, 2 on convergence | 1 on promise 3, 4 on convergence |
+| `--requests`, 5000, 1,500 (an earlier build) | 2 on promise 3 | Not run |
+
+Seed 1150 of `--requests --extended` answered 404 after a rollback whose only witnesses were partitioned. Its room has one section, and it fails without `--spread` too. No other schedule gave a wrong roster, restriction or message.
+
+**So it stays off.** `control.Config.SpreadsRooms` turns it on. Real processes read `TESTBED_SECTION_SIZE`, which is `auto` or a size.
+
+## What remains
+
+1. **Promise 3 when nodes are cut off from each other but not from their clients.** A room on one node loses no media then, while sections lose each other. Every miss above with `--spread` follows a partition or an isolation. All these seeds need `--spread --requests`.
+   - The rejoin comes 7 to 420 ms late: seeds 2455, 2846, 10082, 11049 with `--extended`, 6300, and 20180 with `--regions`. The causes are not traced.
+   - No rejoin comes: seed 5592, and 20264 and 20335 with `--regions`. In 5592 each side took over the other's sections, so the call stayed split.
+     A client that misses another section's media reports silence, which also counts as evidence against its own owner. That may be why; it is not verified.
+2. The stall of weak downlinks in `large-meeting.yaml`, and both scenarios in `load`.
+3. Convergence with `--regions`, which fails about as often without sections. In seed 520288 of `--spread --regions`, standbys still changed at the run's end, after moves between regions.
+4. Turning it on: set `SpreadsRooms` in `internal/sfu` and `sim`, and remove the variable and the scenario key. Document the sizes in `docs/placement.md`, and `sections` of `GET rooms` in `docs/server-api.md`.
+   The status page lists every section's holders, but no browser test checks that.
+5. An end or removal is pending for about 3 s if a section's owner hangs and all its clients then leave, since no standby takes a section without clients.
+6. A section that has lost all its holders and all its clients waits for the cleanup's scan, 1 to 2 minutes, before its members time out.
+7. For a section in each region: only `Hub.fitsOneSection` keeps a small room whole, and the rest already follows regions.
+8. For 10,000 members: sections open only on the writer's 8 to 20 watched peers and 3 in each other region, one at a time. The writer and its standbys also hold every member.
