@@ -1,8 +1,47 @@
-> Commit a0b6490 has the code of this entry. That code is not in the product.
+# Host commands
 
-# Host commands, removals, and updates without the store
+**Problem.** Nobody in a call could mute a heckler, and the server API's mute, remove and end already carry the rules for
+idempotence and enforcement. A second implementation would have to repeat them.
 
-## Commands
+| Option | Against |
+|---|---|
+| The owner takes the command from the member's attachment, as in a0b6490 | It needs its own timeouts, pending answers and repetition to a new owner. An end stops halfway once its sender has left. |
+| The client dates the command with its roster version | A host whose roster lags behind a mute and an unmute gets "enforced" while the member speaks |
+| **The gateway turns the command into an `AdminRequest`, and each change names its command** | One header read for each command, and a scan of the log |
+
+The owner checks the right. If the log has a change of the command, it dates the request back to that change. The repetition
+is then a further delivery of one request, which the server API's code already handles.
+
+- **End.** The sender's leave is staged last. Its client takes that leave for the commit of all, and until then it can repeat the command.
+- **Mute all** changes only members who have a source on. Otherwise five requests a second would add 5,000 changes a second to a
+  room of 1,000. It still waits for members whose source is off by an earlier mute, which a dropped node may lack.
+- A client acknowledges only the transaction with its own change. One version for the whole restriction would leave most
+  members pending after any crash, so `Restriction.UsesMuteVersions` takes each member's own.
+- A provisional connection may hold a void resume token, so it cannot command. The SDKs hold commands until the confirmation.
+- My first fault test expected every removal to be enforced. If the owner dies after the client's one acknowledgement and before
+  storing it, the answer is pending, as for the server API.
+
+In virtual time, 1,000 members are muted and confirmed in 60 ms, and in 70 ms with sections of 250.
+
+## What remains
+
+Each is a further `action` with optional fields. Old gateways refuse an unknown action without closing the connection.
+
+| Feature | Plan |
+|---|---|
+| Lock | A flag in `roster.Header`, checked in `admitJoin` before the replacement. Exempt hosts and identities that reload. Clients need a room state in `joined` and a message for its changes, with its own version. Decide whether it outlives an empty room. |
+| Order | Commands in progress together are unordered. Lock and unlock do not commute, so the owner must drop one whose sender has a later sequence in the log or header. |
+| Promote, demote, mutes that the member cannot undo | Rights in `protocol.Member` and in the resume token's renewal, an override beside `roster.Removal` so that a reload keeps them, and `enforceRestriction` for a demotion. `commandState.isHost` must then follow the roster. `Rights.HasAny` decides what a member receives. |
+| Hands, attributes | Fields of `protocol.Member`, through `StageUpdate`. `admitCommand` and `checkCommand` need a list of actions without the host right. |
+| Reactions | Unreliable data messages with a topic; only the page lacks them |
+| Waiting room | A member without rights already receives nothing. Admission is a promotion. |
+| Also | An end that revokes tokens, or reports its enforcement to the host; a data message from the server API; invitation links; mute all on the status page |
+
+The rest of this entry describes commit a0b6490, whose code is not in the product.
+
+## Host commands, removals, and updates without the store
+
+### Commands
 
 **Problem.** Rights were fixed by the token, and muting 300 members took 300 requests and 14 s.
 
@@ -14,7 +53,7 @@ A client repeats a command whose answer it has not received. Repeating "mute eve
 A sequence number in the host's record would cost a roster change for each command, and need not commit together with the
 others. Instead each change names its command, and a repeat skips the members that it, or a later command of the same host, has changed.
 
-## Removals
+### Removals
 
 **Problem.** A removed member was back in 4 s with the same token.
 
@@ -32,7 +71,7 @@ in whole seconds a token minted just after a removal looks older than it.
 
 A demotion had the same hole: a reload restored the token's rights. The same key therefore carries changed rights, for 12 hours.
 
-## Updates without the store
+### Updates without the store
 
 **Problem.** The node forwarded what the committed record said, so unmuting did nothing while the store had no quorum.
 

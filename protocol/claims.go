@@ -52,7 +52,7 @@ func (c claimSet) decodeAccessClaims() (claims AccessClaims, err error) {
 		c.decodeClaim("sizeHint", &claims.SizeHint), c.decodeClaim("rights", &rights))
 	err = cmp.Or(err,
 		rights.decodeClaim("publish", &claims.Rights.CanPublish), rights.decodeClaim("subscribe", &claims.Rights.CanSubscribe),
-		rights.decodeClaim("data", &claims.Rights.CanSendData))
+		rights.decodeClaim("data", &claims.Rights.CanSendData), rights.decodeClaim("host", &claims.Rights.IsHost))
 	claims.Region = c.getRegion()
 	return claims, cmp.Or(err, claims.validate())
 }

@@ -11,6 +11,8 @@ type Rights struct {
 	CanPublish   bool `json:"publish"`
 	CanSubscribe bool `json:"subscribe"`
 	CanSendData  bool `json:"data"`
+	// IsHost permits each Command.
+	IsHost bool `json:"host,omitempty"`
 }
 
 // HasAny reports whether some right is set. A member without any receives nothing of the meeting.

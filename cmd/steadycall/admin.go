@@ -38,6 +38,7 @@ func newAdminCommand() *cobra.Command {
 		newOperationCommand("members ROOM", "List the members of a room", admin.WriteRoster),
 		newOperationCommand("quality ROOM IDENTITY", "Explain the quality of a member's call", admin.WriteQuality),
 		newOperationCommand("mute ROOM IDENTITY SOURCES", "Turn off a member's sources: any of microphone,camera,screen", admin.WriteConfirmation[wire.Enforcement]),
+		newOperationCommand("mute-all ROOM SOURCES", "Turn off those sources of every member", admin.WriteConfirmation[wire.Enforcement]),
 		newOperationCommand("remove ROOM IDENTITY", "Remove a member, who cannot resume", admin.WriteConfirmation[wire.Enforcement]),
 		newOperationCommand("end ROOM", "Remove every member of a room", admin.WriteConfirmation[wire.Enforcement]),
 		newOperationCommand("drain NODE", "Move a node's calls to other nodes; it takes no new ones until it restarts", admin.WriteConfirmation[struct{}]),

@@ -169,7 +169,7 @@ func describeCluster(cluster *devcluster.Cluster) (*clusterDescription, error) {
 
 func (d *clusterDescription) writeText(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "Meeting link: %s\nOpen it once for each participant.\n", d.JoinURL)
+	fmt.Fprintf(table, "Meeting link: %s\nOpen it once for each participant. Add ?host=true for a host.\n", d.JoinURL)
 	fmt.Fprint(table, "Firefox sends no media over loopback: for it, pass --media-ip with this machine's network address.\n\n")
 	for _, process := range d.Processes {
 		// A node's cluster address is the one by which 'admin rooms' names an owner.

@@ -35,7 +35,7 @@ func newTokenCommand() *cobra.Command {
 	flags.StringVar(&options.claims.Room, "room", "", "Room that the token admits to.")
 	flags.StringVar(&options.claims.Identity, "identity", "", "Identity of the holder. A second join with the same identity replaces the first.")
 	flags.StringVar(&options.claims.Name, "name", "", "Display name. Default: the holder chooses one.")
-	flags.StringSliceVar(&options.rights, "rights", []string{"publish", "subscribe", "data"}, "What the holder may do.")
+	flags.StringSliceVar(&options.rights, "rights", []string{"publish", "subscribe", "data"}, "What the holder may do: any of publish, subscribe, data and host.")
 	flags.IntVar(&options.claims.SizeHint, "size-hint", 0, "Expected number of members, which guides the room's placement.")
 	flags.StringVar(&options.claims.Region, "region", "", "Region that the holder is nearest to. Default: that of the gateway.")
 	flags.DurationVar(&options.lifetime, "ttl", time.Hour, "How long the token is valid. A call outlives its token.")
@@ -82,9 +82,11 @@ func (o *tokenOptions) mintToken(keyring *protocol.Keyring) (string, error) {
 	}
 	rights := &o.claims.Rights
 	for _, name := range o.rights {
-		right := map[string]*bool{"publish": &rights.CanPublish, "subscribe": &rights.CanSubscribe, "data": &rights.CanSendData}[strings.ToLower(strings.TrimSpace(name))]
+		right := map[string]*bool{
+			"publish": &rights.CanPublish, "subscribe": &rights.CanSubscribe, "data": &rights.CanSendData, "host": &rights.IsHost,
+		}[strings.ToLower(strings.TrimSpace(name))]
 		if right == nil {
-			return "", fmt.Errorf("--rights has %q, expected publish, subscribe or data", name)
+			return "", fmt.Errorf("--rights has %q, expected publish, subscribe, data or host", name)
 		}
 		*right = true
 	}

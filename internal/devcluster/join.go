@@ -21,7 +21,7 @@ const (
 )
 
 // ServeJoinLink serves a link that redirects each visitor to the meeting page
-// with a token of their own. The query may set room, identity, name and region. The path
+// with a token of their own. The query may set room, identity, name, region and host=true. The path
 // /admin under the link redirects to the status page.
 func (c *Cluster) ServeJoinLink() (string, error) {
 	ports, err := reservePorts(loopback)
@@ -46,7 +46,7 @@ func (c *Cluster) redirectToMeeting(writer http.ResponseWriter, request *http.Re
 		Identity: cmp.Or(query.Get("identity"), "guest-"+strings.ToLower(rand.Text()[:8])),
 		Name:     query.Get("name"),
 		Region:   query.Get("region"),
-		Rights:   protocol.Rights{CanPublish: true, CanSubscribe: true, CanSendData: true},
+		Rights:   protocol.Rights{CanPublish: true, CanSubscribe: true, CanSendData: true, IsHost: query.Get("host") == "true"},
 	}, time.Now().Add(guestTokenLifetime))
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusBadRequest)

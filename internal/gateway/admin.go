@@ -89,6 +89,11 @@ func (g *Gateway) MuteMember(room, identity string, sources protocol.Publishing,
 	g.callForRoom(request, keepEnforcement(done), preconditions...)
 }
 
+// MuteAll turns off the given sources of every member.
+func (g *Gateway) MuteAll(room string, sources protocol.Publishing, done RestrictionCallback, preconditions ...Precondition) {
+	g.callForRoom(wire.AdminRequest{Action: wire.AdminMuteAll, Room: room, Sources: sources}, keepEnforcement(done), preconditions...)
+}
+
 // RemoveMember commits a member's leave, and revokes the identity's earlier tokens.
 func (g *Gateway) RemoveMember(room, identity string, done RestrictionCallback, preconditions ...Precondition) {
 	g.callForRoom(wire.AdminRequest{Action: wire.AdminRemove, Room: room, Identity: identity}, keepEnforcement(done), preconditions...)
@@ -153,7 +158,7 @@ func (g *Gateway) callForRoom(request wire.AdminRequest, done func(wire.AdminRep
 			g.callOwner(request, done)
 		case request.Action == wire.AdminMute && header.Exposure.HasLeaveOf(request.Identity):
 			g.callOwner(request, done).setPending([]string{request.Identity})
-		case request.Action == wire.AdminEndRoom && header.Exposure.HasLeaves():
+		case (request.Action == wire.AdminEndRoom || request.Action == wire.AdminMuteAll) && header.Exposure.HasLeaves():
 			g.callOwner(request, done).setPending(header.Exposure.ListIdentities())
 		default:
 			done(wire.AdminReply{Error: request.NewAbsenceError()})

@@ -23,7 +23,7 @@ func parseMessage(text []byte) (protocol.ClientMessage, *protocol.Error) {
 	}
 	if count := countRequests(&message); count != 1 {
 		return protocol.ClientMessage{}, newBadRequest("message has %d known keys, expected exactly 1 of "+
-			"join, resume, answer, rejoin, update, subscribe, data, sync, applied, leave and ping", count)
+			"join, resume, answer, rejoin, update, subscribe, data, command, sync, applied, leave and ping", count)
 	}
 	switch {
 	case message.Join != nil:
@@ -39,7 +39,7 @@ func parseMessage(text []byte) (protocol.ClientMessage, *protocol.Error) {
 func countRequests(m *protocol.ClientMessage) (count int) {
 	for _, isPresent := range [...]bool{
 		m.Join != nil, m.Resume != nil, m.Answer != nil, m.Rejoin != nil, m.Update != nil,
-		m.Subscribe != nil, m.Data != nil, m.Sync != nil, m.Applied != nil, m.Leave != nil, m.Ping != nil,
+		m.Subscribe != nil, m.Data != nil, m.Command != nil, m.Sync != nil, m.Applied != nil, m.Leave != nil, m.Ping != nil,
 	} {
 		if isPresent {
 			count++

@@ -1,9 +1,11 @@
 /** @import { Participant, Room } from '../sdk/index.js' */
 import { cloneTemplate, getElement, renderAvatar, setText, setVisible } from './dom.js';
+import { HostControls } from './host.js';
 
 /** The participant list. An event updates only its own row, so the cost does not grow with the room. */
 export class PeopleList {
   #room;
+  #hostControls;
   #list = getElement('#people-list', HTMLUListElement);
   #filterInput = getElement('#people-filter', HTMLInputElement);
   /** @type {Map<Participant, HTMLElement>} */
@@ -14,6 +16,7 @@ export class PeopleList {
   /** @param {Room} room */
   constructor(room) {
     this.#room = room;
+    this.#hostControls = room.localParticipant.rights.host ? new HostControls(room) : undefined;
     room
       .on('participantConnected', (participant) => this.#addRow(participant))
       .on('participantUpdated', (participant) => this.#renderRow(participant))
@@ -55,6 +58,7 @@ export class PeopleList {
     setVisible('.sharing', participant.isScreenShareEnabled, row);
     setVisible('.camera', participant.isCameraEnabled, row);
     setVisible('.muted', !participant.isMicrophoneEnabled, row);
+    if (participant !== this.#room.localParticipant) this.#hostControls?.renderActions(row, participant);
   }
 
   #renderCount() {

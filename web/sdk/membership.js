@@ -1,5 +1,6 @@
 /** @import { DisconnectReason, RosterStatus } from './events.js' */
 /** @import { ClientMessage, Data, Joined, Publishing, RosterChange, ServerError, ServerMessage, Source } from './protocol.js' */
+import { CommandSender } from './commands.js';
 import { DataExchange } from './data.js';
 import { SteadycallError } from './errors.js';
 import { SOURCES } from './protocol.js';
@@ -34,6 +35,7 @@ export class Membership {
   send = (message) => this.signalling.send(message);
   signalling;
   data = new DataExchange(this.send);
+  commands = new CommandSender(this.send);
   #roster = new RosterSequencer(this.send, (change) => this.#handleRosterChange(change));
   #handler;
   #resumeToken = '';
@@ -151,6 +153,8 @@ export class Membership {
     if (joined) this.#isProvisional = Boolean(joined.provisional);
     // A provisional Joined may carry a token that is older than the client's.
     if (joined && !joined.provisional) this.#resumeToken = joined.resumeToken;
+    if (joined) this.commands.handleJoined(!joined.provisional);
+    if (message.commandResult) this.commands.handleResult(message.commandResult);
     if (joined?.confirmation) {
       this.#sendApplied(true);
       return this.#reportStatus();

@@ -7,6 +7,8 @@ export const MAX_DATA_BYTES = 32 << 10;
 export const MAX_UNRELIABLE_DATA_BYTES = 4 << 10;
 export const MAX_TOPIC_BYTES = 128;
 export const MAX_RECIPIENT_COUNT = 1000;
+export const MAX_PENDING_COMMANDS = 20;
+export const COMMAND_TIMEOUT_MS = 30_000;
 
 /** The m-line index of each uplink. */
 export const UPLINK_INDEXES = { microphone: 0, camera: 1, screen: 2 };
@@ -23,7 +25,10 @@ export const BEACON_STREAM_ID = 'beacon';
 /** @typedef {'camera' | 'screen'} VideoSource */
 /** @typedef {'microphone' | VideoSource} Source */
 /** @typedef {Record<Source, boolean>} Publishing */
-/** @typedef {{publish: boolean, subscribe: boolean, data: boolean}} Rights */
+/** @typedef {{publish: boolean, subscribe: boolean, data: boolean, host?: boolean}} Rights */
+/** @typedef {'mute' | 'mute-all' | 'remove' | 'end'} CommandAction */
+/** @typedef {{sequence: number, action: CommandAction, identity?: string, sources?: Partial<Publishing>}} Command */
+/** @typedef {{sequence: number, enforced: boolean, pending?: string[], error?: ServerError}} CommandResult */
 /** @typedef {{id: number, identity: string, name?: string, publishing: Publishing}} Member */
 /** @typedef {'requested' | 'timeout' | 'replaced' | 'removed' | 'room-ended' | 'roster-lost'} LeaveReason */
 /** @typedef {{version: number, kind: 'join' | 'update' | 'leave', member: Member, reason?: LeaveReason}} RosterChange */
@@ -91,6 +96,7 @@ export const BEACON_STREAM_ID = 'beacon';
  * @property {Encodings} [encodings]
  * @property {Data} [data]
  * @property {{index: number}} [dataGap]
+ * @property {CommandResult} [commandResult]
  * @property {{text: string, last?: boolean}} [fragment]
  * @property {Heartbeat} [heartbeat]
  * @property {ServerError} [error]
@@ -107,6 +113,7 @@ export const BEACON_STREAM_ID = 'beacon';
  * @property {{sequence: number, publishing: Publishing, requestVersions: Partial<Record<Source, number>>}} [update]
  * @property {{tiles: Tile[], acceptsFallback?: boolean, acceptsParity?: boolean}} [subscribe]
  * @property {Data} [data]
+ * @property {Command} [command]
  * @property {{rosterVersion: number}} [sync]
  * @property {{rosterVersion: number, confirmed?: boolean, left?: boolean}} [applied]
  * @property {{token?: string, requestId?: string}} [leave]

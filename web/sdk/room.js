@@ -2,8 +2,9 @@
 /** @import { ConnectionQuality, ConnectionState, DisconnectReason, RoomEvents, RosterStatus } from './events.js' */
 /** @import { Participant, RemoteParticipant } from './participant.js' */
 /** @import { PathSample } from './path-monitor.js' */
-/** @import { ClientMessage, Joined, RosterChange, SendMessage, ServerMessage, Source } from './protocol.js' */
+/** @import { ClientMessage, Command, Joined, RosterChange, SendMessage, ServerMessage, Source } from './protocol.js' */
 import { AudioPlayer } from './audio.js';
+import { encodeSources, getIdentity } from './commands.js';
 import { getRecipientIds } from './data.js';
 import { Emitter } from './emitter.js';
 import { SteadycallError } from './errors.js';
@@ -230,6 +231,44 @@ export class Room extends Emitter {
   }
 
   /**
+   * Turns off sources of a participant, who may turn them on again. Like the other methods that need the host right,
+   * it resolves once the change is stored, and tells whether it is proven to be enforced.
+   * @param {Participant} participant
+   * @param {Source[]} [sources]
+   */
+  async muteParticipant(participant, sources = ['microphone']) {
+    return this.#sendCommand({ action: 'mute', identity: getIdentity(participant), sources: encodeSources(sources) });
+  }
+
+  /**
+   * Turns off sources of every other participant. It needs the host right.
+   * @param {Source[]} [sources]
+   */
+  async muteAll(sources = ['microphone']) {
+    return this.#sendCommand({ action: 'mute-all', sources: encodeSources(sources) });
+  }
+
+  /**
+   * Removes a participant, who needs a new token to join again. It needs the host right.
+   * @param {Participant} participant
+   */
+  async removeParticipant(participant) {
+    return this.#sendCommand({ action: 'remove', identity: getIdentity(participant) });
+  }
+
+  /** Removes every participant, the local one too, and resolves once that is stored. It needs the host right. */
+  async endRoom() {
+    await this.#sendCommand({ action: 'end' });
+  }
+
+  /** @param {Omit<Command, 'sequence'>} command */
+  #sendCommand(command) {
+    if (!this.#membership || this.#membership.isLeaving || this.#hasEnded)
+      throw new SteadycallError('disconnected', 'the room is not connected');
+    return this.#membership.commands.sendCommand(command);
+  }
+
+  /**
    * Starts audio and video that the browser's autoplay policy has blocked, and replaces an unplugged output device
    * with the default one. Call it from a user gesture.
    */
@@ -401,6 +440,7 @@ export class Room extends Emitter {
     if (this.#hasEnded) return;
     this.#hasEnded = true;
     const previousState = this.state;
+    this.#membership?.commands.close(reason);
     for (const part of [this.#membership, this.#media, this.#members, this.#audio]) part?.close();
     this.localParticipant.close();
     this.#silenceTimer.cancelTimeout();

@@ -145,6 +145,8 @@ type Change struct {
 	Time eventloop.WallTime `json:"time"`
 	// LogTime is that of the header with which it was committed. An older program writes none, and Time stands in for it.
 	LogTime eventloop.Time `json:"logTime,omitzero"`
+	// Command lets a later owner recognize the repetition of the command that has made the change.
+	Command CommandID `json:"command,omitzero"`
 }
 
 // ToProtocol returns what clients see of changes.

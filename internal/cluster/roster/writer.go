@@ -58,6 +58,8 @@ type Writer struct {
 	attempts                 attemptKeys
 	// ackedVersions holds the version that the Copy of each holder is known to have reached.
 	ackedVersions map[Grant]uint64
+	// commandID is set during StageCommand.
+	commandID CommandID
 }
 
 // waiter runs once version, batchCount and removalCount are all committed.
@@ -156,7 +158,9 @@ func (w *Writer) hasCommitted(target waiter) bool {
 }
 
 func (w *Writer) stageChange(kind protocol.ChangeKind, record Record, reason protocol.LeaveReason) {
-	w.Staged.applyChange(Change{Version: w.Staged.version + 1, Kind: kind, Reason: reason, Record: record, Time: w.loop.GetWallTime()})
+	w.Staged.applyChange(Change{
+		Version: w.Staged.version + 1, Kind: kind, Reason: reason, Record: record, Time: w.loop.GetWallTime(), Command: w.commandID,
+	})
 	w.scheduleBatch()
 }
 

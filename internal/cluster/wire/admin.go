@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/media/forwarder"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
@@ -29,6 +30,7 @@ const (
 	AdminFindJoin
 	// AdminCancelJoin removes the member of the join with Identity and RequestID, if there is one, and refuses its later attempts.
 	AdminCancelJoin
+	AdminMuteAll
 )
 
 // AdminRequest is an operator's request. Each action is idempotent.
@@ -37,7 +39,7 @@ type AdminRequest struct {
 	Action AdminAction
 	Room   string
 	Epoch  profile.Epoch
-	// Sources are those that AdminMute turns off.
+	// Sources are those that AdminMute or AdminMuteAll turns off.
 	Sources protocol.Publishing
 	// Identity is that of the member.
 	Identity, RequestID string
@@ -48,6 +50,8 @@ type AdminRequest struct {
 	RosterVersion uint64
 	// WasEmpty means that the room had no members at RosterVersion.
 	WasEmpty bool
+	// Command is set if a member has sent the request. RequestID is then that of the sender's join.
+	Command roster.CommandID
 }
 
 // NewAbsenceError returns the answer to a request whose room or identity had no member at its RosterVersion.
@@ -73,11 +77,11 @@ type AdminReply struct {
 }
 
 // Enforcement is the state of a stored mute, removal or end.
-type Enforcement struct {
-	// IsEnforced means that no node can serve its members without it.
-	IsEnforced bool `json:"enforced"`
-	// Pending has the sorted identities for which that is not proven.
-	Pending []string `json:"pending,omitzero"`
+type Enforcement = protocol.Enforcement
+
+// NewHostRightError returns the refusal of a command whose sender is no host.
+func NewHostRightError() *protocol.Error {
+	return &protocol.Error{Code: protocol.ErrorForbidden, Message: "the token does not have the host right"}
 }
 
 // NewCancelledError returns the reply to a committed cancellation, and to each later attempt of its join.

@@ -77,7 +77,8 @@ var operations = map[string]operation{
 	"quality": newReadOperation([]string{"room", "identity"}, func(core *gateway.Gateway, values []string, done reply) {
 		core.GetMemberStats(values[0], values[1], func(stats wire.MemberStats, err *protocol.Error) { done(describeQuality(stats), err) })
 	}),
-	"mute": {http.MethodPost, []string{"room", "identity", "sources"}, muteMember},
+	"mute":     {http.MethodPost, []string{"room", "identity", "sources"}, muteMember},
+	"mute-all": {http.MethodPost, []string{"room", "sources"}, muteAll},
 	"remove": {http.MethodPost, []string{"room", "identity"}, func(core *gateway.Gateway, values []string, checkClient gateway.Precondition, done reply) {
 		core.RemoveMember(values[0], values[1], forwardTo[wire.Enforcement](done), checkClient)
 	}},
@@ -114,17 +115,31 @@ func listNodes(core *gateway.Gateway, _ []string, done reply) {
 	})
 }
 
-func muteMember(core *gateway.Gateway, values []string, checkClient gateway.Precondition, done reply) {
-	var sources protocol.Publishing
-	for name := range strings.SplitSeq(values[2], ",") {
+func parseSources(list string) (sources protocol.Publishing, err *protocol.Error) {
+	for name := range strings.SplitSeq(list, ",") {
 		source := map[string]*bool{"microphone": &sources.Microphone, "camera": &sources.Camera, "screen": &sources.Screen}[strings.ToLower(strings.TrimSpace(name))]
 		if source == nil {
-			done(nil, newBadRequest("sources has %q, expected microphone, camera or screen", name))
-			return
+			return sources, newBadRequest("sources has %q, expected microphone, camera or screen", name)
 		}
 		*source = true
 	}
-	core.MuteMember(values[0], values[1], sources, forwardTo[wire.Enforcement](done), checkClient)
+	return sources, nil
+}
+
+func muteMember(core *gateway.Gateway, values []string, checkClient gateway.Precondition, done reply) {
+	if sources, err := parseSources(values[2]); err != nil {
+		done(nil, err)
+	} else {
+		core.MuteMember(values[0], values[1], sources, forwardTo[wire.Enforcement](done), checkClient)
+	}
+}
+
+func muteAll(core *gateway.Gateway, values []string, checkClient gateway.Precondition, done reply) {
+	if sources, err := parseSources(values[1]); err != nil {
+		done(nil, err)
+	} else {
+		core.MuteAll(values[0], sources, forwardTo[wire.Enforcement](done), checkClient)
+	}
 }
 
 // listTakeovers merges the takeovers of the nodes that are up, newest first.

@@ -19,6 +19,18 @@ type Restriction struct {
 	// An outdated replica may have a member that a later join with the same identity has replaced.
 	Identities     []string
 	CoversEveryone bool
+	// UsesMuteVersions means that each of MemberIDs has all of it with its own latest mute, which may precede Version.
+	// A client acknowledges only the changes of its own record.
+	UsesMuteVersions bool
+}
+
+// getMemberVersion returns the version that the client of the member with id must acknowledge.
+func (l *Ledger) getMemberVersion(restriction Restriction, id protocol.MemberID) uint64 {
+	if member := l.committed.GetMember(id); member != nil && restriction.UsesMuteVersions {
+		versions := member.MuteVersions
+		return min(restriction.Version, max(versions.Microphone, versions.Camera, versions.Screen))
+	}
+	return restriction.Version
 }
 
 // IsEnforced reports whether no node can serve a member of restriction without it, beside another member.
@@ -43,7 +55,7 @@ func (l *Ledger) ListPending(restriction Restriction) []string {
 // ListUnapplied returns the MemberIDs of restriction whose clients have not acknowledged it.
 func (l *Ledger) ListUnapplied(restriction Restriction) []protocol.MemberID {
 	return slices.DeleteFunc(slices.Clone(restriction.MemberIDs), func(id protocol.MemberID) bool {
-		return l.appliedVersions[id] >= restriction.Version
+		return l.appliedVersions[id] >= l.getMemberVersion(restriction, id)
 	})
 }
 
@@ -55,7 +67,7 @@ func (l *Ledger) iteratePending(restriction Restriction) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		for _, id := range restriction.MemberIDs {
 			member := l.committed.GetMember(id)
-			if member != nil && l.isChangePending(id, restriction.Version) && !yield(member.Identity) {
+			if member != nil && l.isChangePending(id, l.getMemberVersion(restriction, id)) && !yield(member.Identity) {
 				return
 			}
 		}

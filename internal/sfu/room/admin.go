@@ -2,6 +2,7 @@ package room
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
@@ -19,7 +20,13 @@ const (
 
 // HandleAdminRequest answers a request of the server API once the roster is loaded. It never does if the room closes first.
 func (r *Room) HandleAdminRequest(request *wire.AdminRequest, reply func(wire.AdminReply)) {
-	r.runAfterLoad(func() { r.runAdminRequest(request, reply) })
+	r.runAfterLoad(func() {
+		if request.Command.SenderID != 0 {
+			r.runCommand(*request, reply)
+		} else {
+			r.runAdminRequest(request, reply)
+		}
+	})
 }
 
 func (r *Room) runAdminRequest(request *wire.AdminRequest, reply func(wire.AdminReply)) {
@@ -36,6 +43,8 @@ func (r *Room) runAdminRequest(request *wire.AdminRequest, reply func(wire.Admin
 		r.removeIdentity(request, reply)
 	case wire.AdminMute:
 		r.muteIdentity(request, reply)
+	case wire.AdminMuteAll:
+		r.muteAll(request, reply)
 	case wire.AdminGetStats:
 		r.queryIdentityStats(request, reply)
 	default:
@@ -82,7 +91,7 @@ func (r *Room) endMeeting(request *wire.AdminRequest, reply func(wire.AdminReply
 	case applied != nil && staged.WasEmptySince(applied.Version):
 		r.enforceEnd(staged.GetVersion(), reply)
 	default:
-		r.stageEnd(staged.GetMemberCount() > maxAnnouncedEndSize, reply)
+		r.stageEnd(request.Command.SenderID, staged.GetMemberCount() > maxAnnouncedEndSize, reply)
 	}
 }
 
@@ -92,10 +101,13 @@ func (r *Room) enforceEnd(version uint64, reply func(wire.AdminReply)) {
 }
 
 // stageEnd stages the leaves of all members, in steps that each hold the loop briefly. It includes those who join
-// meanwhile.
-func (r *Room) stageEnd(isUnannounced bool, reply func(wire.AdminReply)) {
+// meanwhile. The member with lastID is the last, so that its client can take its own leave for the commit of all.
+func (r *Room) stageEnd(lastID protocol.MemberID, isUnannounced bool, reply func(wire.AdminReply)) {
 	staged := r.writer.Staged
-	records := staged.ListRecords()
+	records := slices.DeleteFunc(staged.ListRecords(), func(record *roster.Record) bool { return record.ID == lastID })
+	if last := staged.GetMember(lastID); last != nil {
+		records = append(records, last)
+	}
 	for _, record := range records[:min(len(records), maxLeavesPerStep)] {
 		r.writer.StageLeave(record.ID, protocol.LeaveRoomEnded)
 	}
@@ -108,7 +120,7 @@ func (r *Room) stageEnd(isUnannounced bool, reply func(wire.AdminReply)) {
 	}
 	r.loop.RunAfter(endStepInterval, func() {
 		if !r.isClosed {
-			r.stageEnd(isUnannounced, reply)
+			r.stageEnd(lastID, isUnannounced, reply)
 		}
 	})
 }

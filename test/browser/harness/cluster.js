@@ -39,9 +39,11 @@ export class Cluster {
    * @param {string} identity
    * @param {string} [name]
    * @param {string} [region]
+   * @param {boolean} [isHost]
    */
-  async fetchMeetingLink(room, identity, name = identity, region = '') {
-    const url = `${this.joinUrl.split('?')[0]}?${new URLSearchParams({ room, identity, name, region })}`;
+  async fetchMeetingLink(room, identity, name = identity, region = '', isHost = false) {
+    const query = new URLSearchParams({ room, identity, name, region, host: String(isHost) });
+    const url = `${this.joinUrl.split('?')[0]}?${query}`;
     return String((await fetch(url, { redirect: 'manual' })).headers.get('location'));
   }
 

@@ -63,6 +63,8 @@ type Client struct {
 	Changes []protocol.RosterChange
 	Data    []protocol.Data
 	Errors  []protocol.Error
+	// CommandResults holds the first result of each command, by its Sequence.
+	CommandResults map[uint32]protocol.CommandResult
 	// Speakers is the latest list received.
 	Speakers protocol.Speakers
 	// DataVersions holds the RosterVersion at which each of Data arrived.
@@ -85,6 +87,7 @@ type Client struct {
 	// pending holds the requests that are repeated after each Joined.
 	pending                      []protocol.ClientMessage
 	updateSequence, dataSequence uint32
+	commandSequence              uint32
 	dataIndex, joinedVersion     uint64
 	heardTime, retryTime         eventloop.Time
 
@@ -201,7 +204,7 @@ func (c *Client) Send(message protocol.ClientMessage) {
 		// A connection cannot lose a message and go on, however short the outage is.
 		c.socket.IsClosed = true
 	}
-	if !c.IsAttached() {
+	if !c.IsAttached() || message.Command != nil && c.IsProvisional {
 		return
 	}
 	if message.Data != nil && c.SendsFirstPending {
@@ -277,6 +280,8 @@ func (c *Client) handleMessage(message *protocol.ServerMessage) {
 		c.pending = slices.DeleteFunc(c.pending, func(m protocol.ClientMessage) bool {
 			return m.Update != nil && m.Update.Sequence <= message.Ack.UpdateSequence
 		})
+	case message.CommandResult != nil:
+		c.handleCommandResult(*message.CommandResult)
 	case message.Offer != nil:
 		c.cluster.Loop.RunAfter(c.AnswerDelay, func() { c.handleOffer(message.Offer) })
 	case message.Speakers != nil:
@@ -316,8 +321,8 @@ func (c *Client) handleJoined(joined *protocol.Joined) {
 	if joined.Members != nil {
 		c.Members, c.RosterVersion = joined.Members, joined.RosterVersion
 	}
-	if !joined.IsConfirmation || c.OmitsApplied {
-		for _, message := range c.pending {
+	for _, message := range c.pending {
+		if !joined.IsConfirmation || c.OmitsApplied || message.Command != nil {
 			c.Send(message)
 		}
 	}

@@ -1,0 +1,22 @@
+package roster
+
+import "github.com/curvato/steadycall/protocol"
+
+// CommandID identifies a member's command within a room. It is zero for any other cause of a change.
+type CommandID struct {
+	SenderID protocol.MemberID `json:"sender"`
+	Sequence uint32            `json:"sequence"`
+}
+
+// StageCommand calls stage, and names id in each Change that it stages.
+func (w *Writer) StageCommand(id CommandID, stage func()) {
+	previousID := w.commandID
+	w.commandID = id
+	stage()
+	w.commandID = previousID
+}
+
+// FindCommand returns the first change in the log that the command with id has made, or nil.
+func (s *State) FindCommand(id CommandID) *Change {
+	return s.FindChangeAfter(uint64(id.SenderID), func(change *Change) bool { return change.Command == id })
+}
