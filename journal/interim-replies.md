@@ -49,3 +49,10 @@ The goals of 500 and 800 ms are missed. With a timeout of 200 ms the floor for t
 A timeout of 150 ms would gain 50 ms, and take over a virtual machine at its first pause of 170 ms, which tests forbid. Heartbeats every 25 ms would gain 25 ms, and double their cost. Neither was built.
 
 The rules for damped rooms and announced bursts stay. Handshakes still delay the goroutines that read the connections, and only many real machines could show those rules to be needless.
+
+## The fault search
+
+| Search | Result |
+|---|---|
+| `--limited-cpu --first-seed 34000001 --count 1500` | No failure |
+| `--first-seed 33000001 --count 7000` | Three miss promise 3. Seed 33002072 also does at a844f4a3. Seeds 33005552 and 33006390 pass with the interim replies and the new stall rule, and first fail at e059a397. |

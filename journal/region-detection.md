@@ -26,3 +26,9 @@ A cut-off owner cannot renew its key in the store, so a lookup would have claime
 
 I first let any report mark the region as lost, and nothing less allow a claim. In one partition a room had just moved, its foreign members lost their media, and their report then released five rooms.
 So only a report within 3 s of the region's last reply counts for the region. A later one lets its own room be claimed, since a real loss with slow clients would otherwise drop the call.
+
+## Real processes
+
+`load` at 0.12 of the size, without video, on four cores of a busy machine. The loss of `eu` gave an audio gap of 776 ms at p99, with no needless takeover or violation.
+
+No run of the partition was valid, because the generator fell behind for 2 s or more. Two runs on four cores had 13 and 1 needless takeovers. The one with logs had none during the partition, and one 5 s after it healed. The cause of that lag was not traced.
