@@ -9,9 +9,13 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [Resumes commit](resumes-commit.md)
 - [The store orders data messages](data-log.md)
 - [Generations and retirement](generations.md)
+- [Tombstones](tombstones.md)
+- [Data messages through a loss of the store](messages-through-store-loss.md)
 - [The store clock](store-clock.md)
 - [An upgrade that does not mix releases](upgrade-without-mixing.md)
 - [The slowest joins, mutes and callbacks](control-latency.md)
+- [The longest callback of a large room](large-room-callbacks.md)
+- [The size of the control plane](control-plane-size.md)
 - [Splitting `control`: rooms, sections, sessions and replication](room-session-replication-split.md)
 - [Packages scheduler and detector, and three clock types](scheduler-detector-and-clock-types.md)
 - [Roster writes and placement](roster-and-placement.md)
@@ -36,6 +40,8 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 ## Failover
 
 - [Deciding that an owner has failed](takeover-detection.md)
+- [A busy node must not look hung](interim-replies.md)
+- [A lost region, or one that is cut off](region-detection.md)
 - [Two standbys for each room](second-standby.md)
 - [The client's watchdog](watchdog.md) \*
 - [Rejoin by watermark](watermarks.md) \*
@@ -53,6 +59,7 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 ## Media
 
 - [Porting the fallback stream to main](media-port.md)
+- [Splitting the forwarder](forwarder-split.md)
 - [The fallback layer in the node and the Go SDK](fallback-layer.md)
 - [Parity across the fallback streams](fallback-parity.md)
 - [Sending by deadline, from a model of the link's queue](deadline-sending.md)
@@ -85,7 +92,11 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 
 - [CPU cost of forwarding](media-cost.md) \*
 - [A worker that is out of CPU](overload.md)
+- [Audio keeps its CPU to the last](overload-audio.md)
 - [Assigning sessions to workers](room-partitions.md)
+- [Placement by region](regions.md)
+- [Rooms that span nodes: the control side](sections.md)
+- [The relay between sections](relay.md)
 - [Letting a room span nodes](room-sections.md) \*
 - [Promise 3 in rooms that span nodes](room-sections-failover.md) \*
 - [Reviewing rooms that span nodes](room-sections-review.md) \*
@@ -114,6 +125,7 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 ## Reviews and results
 
 - [Baseline](baseline.md)
+- [The black-box check of the new control plane](black-box-check.md)
 - [The bugs that the journal of commit a0b6490 records](bugs-of-the-refused-work.md)
 - [Checks that the change to watermarks had weakened](checks-after-watermarks.md)
 - [Tests that were eased after they failed](eased-tests.md) \*
@@ -128,6 +140,10 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [Tests replaced by generations and retirement](replaced-tests-generation.md)
 - [Tests replaced when resumes began to commit](replaced-tests-resume.md)
 - [Replaced tests: the testbed](replaced-tests-testbed.md)
+- [Tests changed with the detector](replaced-tests-detector.md)
+- [Tests deleted or changed with the code for servers of 7f5a4ee](replaced-tests-loop.md)
+- [Tests replaced with the message mirrors](replaced-tests-retention.md)
+- [Tests changed with the tombstones](replaced-tests-revival.md)
 - [The reproduction scripts on the rebuilt control plane](repro-scripts.md)
 - [Results up to commit 7f5a4ee](results-7f5a4ee.md) \*
 - [Review as a new user](review.md)
