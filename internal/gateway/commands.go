@@ -39,7 +39,7 @@ func (c *Connection) handleCommand(command protocol.Command) {
 	state.pendingSequences = append(state.pendingSequences, command.Sequence)
 	request := wire.AdminRequest{
 		Action: adminActions[command.Action], Room: c.state.Room, Identity: command.Identity, Sources: command.Sources,
-		Command:   roster.CommandID{SenderID: c.state.Member.ID, Sequence: command.Sequence},
+		Command:   roster.CommandID{SenderID: c.state.Member.ID, Command: command},
 		RequestID: c.state.Member.RequestID,
 	}
 	c.gateway.callForRoom(request, keepEnforcement(func(enforcement wire.Enforcement, err *protocol.Error) {

@@ -5,7 +5,8 @@ import "github.com/curvato/steadycall/protocol"
 // CommandID identifies a member's command within a room. It is zero for any other cause of a change.
 type CommandID struct {
 	SenderID protocol.MemberID `json:"sender"`
-	Sequence uint32            `json:"sequence"`
+	// Command is whole, so that a different one with a used Sequence is not taken for a repetition.
+	Command protocol.Command `json:"request"`
 }
 
 // StageCommand calls stage, and names id in each Change that it stages.
