@@ -58,5 +58,15 @@ Every run is listed. All shared four cores with other jobs. "Overlaps" is `-faul
 | be6b36f7, with tombstones and message mirrors | 1003, overlaps | No violation and no gap |
 | f3bee7e9 | 1004, 43 faults | No violation in 7,824 confirmed joins and resumes, 185,771 due deliveries and 955 stored mutes, removals and ends, 28 of them with status 202 |
 | 2770c945, with `--sfu.data-bytes-per-second=10000` | 1005, 17 faults without a loss | No violation, no gap, and all 4,696 webhooks. How many texts exceeded the budget was not measured. |
+| 385e50d2, the last code of its session | 1006, 43 faults | **Exit status 1: 76 violations of "data gap cause".** None of the other 21 checks failed, in 8,514 confirmed joins and resumes and 190,267 due deliveries. It was not run again. |
 
 The checker was wrong once. In the first run of seed 1003 it also reported ended rooms that answered 404 after their last copy had been destroyed. It now requires only that such a room stays empty.
+
+## Open: the gaps of seed 1006
+
+The 76 notices are three events in three rooms, 9 s and 43 s after `wipe-store-kill-owner`. Each came with the timeout of a member that had vanished before that fault, and with the owner's warning that messages may have been lost.
+No message was missing. So they are the [false gap](messages-through-store-loss.md) that `docs/failover.md` states: a sender times out before it has shown its position.
+
+The checker does not know that case. It allows a gap only if the loss follows the receiver's previous message, or is at most 3 s old. It was left unchanged, since nobody could have reviewed a change.
+It should also allow a gap at the leave of a member that joined before such a loss and never resumed after it. Until then a run can fail in this way.
+The case is common: one vanished member in the last 30 s suffices.

@@ -84,9 +84,11 @@ Each rule of the checker has a case that its previous version accepts. They ran 
 | Change | Verdict |
 |---|---|
 | `TestRemovalInLongEndedRoomSurvivesLossOfStore` after a rolling restart | It accepts the refusal of all earlier tokens again, which the first review had undone. The handover that kept the revocation is deleted. The token stays refused, unless an operator runs `accept-earlier-tokens`. |
-| `controltest` keeps media flowing while a control loop is behind | More lenient, and closer to the real workers. The five tests that use it pass without it at their own seeds. Without it, `TestFaultsDoNotSpreadAmongNodesWithLimitedCPU` fails with `-cluster-seed` 2 and 5, as at a844f4a3. Their passing now is no gain of the product. |
+| `controltest` keeps media flowing while a control loop is behind | More lenient. It stays, because the real workers run on their own goroutines and never wait for the control loop. The five tests that use it pass without it at their own seeds. Without it, `TestFaultsDoNotSpreadAmongNodesWithLimitedCPU` fails with `-cluster-seed` 2 and 5, as at a844f4a3. Their passing now is no gain of the product. |
 | The interim replies' test: a hang is 2.1 s, and was 1.1 s (unlisted) | It follows `maxLag`, which is documented. A hang of only the control loop is taken over 2 s later than at a844f4a3. |
 | The black-box checker lets a gap follow its position (unlisted) | It now needs the loss of the store and a node, so it is stricter on the whole. |
+| Schedules of `search --regions` settle for 32 s in place of 12 s (unlisted) | The limit was raised after failures, of which two were traced. With 12 s, 4 of seeds 1200 to 1449 (`--requests`) still end with a standby missing or not reaching its members: 1343, 1393, 1438 and 1444. A return to the members' region may explain them; they were not traced. Other schedules keep 12 s. |
+| `checkRevivals` binds only confirmed requests, and no run with a later fault of a gateway | It is new, where the search excused everything. It is narrower than the promise: one gateway's fault excuses all, although the others have the tombstone. |
 | The large revival model has two changes of holders in place of three | Three did not finish. |
 
 ## Accepted
