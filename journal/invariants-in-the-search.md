@@ -68,3 +68,20 @@ Its one complaint was housekeeping: an ended room whose owner has died keeps tha
 
 Seeds from 81000001 (20,001 plain) and 82000001 (3,000 extended), at 38b16860 and 59a92dc7. Plain: one miss of promise 3 each (81005059; the release 81009090). Extended: the same two misses in both,
 one node not ready in each, and ten roster violations in the release only, whose checker excuses no destroyed room. On the seeds from 700000, an earlier commit had four plain misses against the release's three.
+
+## With regions, tombstones and interim replies
+
+No schedule had a wrong answer. Promise 3 is missed twice as often as in the release, so that goal is missed.
+
+| Plain schedules | 59a92dc7 | a844f4a3 | Later commit | Its seeds |
+|---|---|---|---|---|
+| 20,001 from 81000001 | 1 | 1 (at 38b16860) | 2 at 4cece460 | 81005059, 81009090 |
+| 20,000 from 83000001 | 3 | 5 | 7 at 385e50d2 | 83000075, 83000182, 83002550, 83010866, 83011665, 83012151, 83012574 |
+| 7,000 from 33000001 | 2 | Not run | 3 at 48889a1f | 33002072, 33005552, 33006390 |
+
+The 3,000 extended schedules from 82000001 have two misses (82002662, 82002728) and a node that stays not ready (82001797), which are the release's counts.
+
+None was traced. In the nine misses of the first two rows, seven reports name the media of a sender who was rejoining, so that is the first cause to look for.
+Seeds 81009090 and 33005552 pass at c7706474 and fail at e059a397, the tombstones, whose further transaction may only shift the timing. Seed 83000075 passes at 2a8ae9ab and fails at f27e2703.
+
+Other open schedules: `search --regions` seeds 1343, 1393, 1438 and 1444 lack a standby after 12 s. With `--spread`, see [sections.md](sections.md) and [relay.md](relay.md).
