@@ -1,0 +1,49 @@
+# Results after regions
+
+Three alternating runs of each commit on 32 AMD EPYC vCPUs, without warm-up, listed in order. No run had a refusal or a violation.
+Each commit ran with its own load generator and checker.
+
+## Is the peak worse?
+
+No, in stall and cost. `load scenarios/peak.yaml --duration 240s --seed 7301`. The first baseline run waited 54 s for the host's CPUs, and the others about 1 s.
+
+| | a844f4a3 | 62febfaf |
+|---|---|---|
+| Stall, worst 1% | 1.89, 1.83, 1.81% | 1.83, 1.79, 1.63% |
+| The same, by shown frames | 2.43, 2.21, 2.26% | 2.31, 2.21, 2.18% |
+| Stall, mean | 0.26, 0.25, 0.26% | 0.25, 0.25, 0.25% |
+| Audio loss, worst 1% | 1.35, 1.31, 1.29% | 1.35, 1.25, 1.25% |
+| Quality on weak links | 55.0, 55.2, 55.2% | 55.3, 55.4, 55.1% |
+| Gap p99, audio | 345, 337, 418 ms | 438, 365, 386 ms |
+| Gap p99, video | 695, 652, 846 ms | 705, 673, 689 ms |
+| Rejoins of the affected | 1, 2, 1 | 3, 1, 1 |
+| All rejoins | 2, 2, 4 | 6, 1, 1 |
+| Participants a core | 249, 284, 286 | 298, 288, 295 |
+
+The median audio gap is 41 ms longer, within the baseline's range. Commit 3b74dd12 had no rejoin of the affected (media-port.md); both of these have some, which is not traced.
+
+## The global peak
+
+`load scenarios/global-peak.yaml --duration 85s --seed 8417`, a new seed. The duration includes the crash at 45 s and omits the isolation at 105 s.
+The first baseline run waited 242 s for the host's CPUs, and the others under 3 s.
+
+| | a844f4a3, which ignores regions | be37b27a |
+|---|---|---|
+| Stall, worst 1% | 14.40, 12.49, 12.01% | 7.26, 7.31, 7.25% |
+| The same, by shown frames | 21.6, 16.7, 15.6% | 10.5, 10.8, 10.7% |
+| Stall, mean | 1.97, 1.68, 1.66% | 0.68, 0.68, 0.68% |
+| Audio loss, worst 1% | 11.60, 10.25, 9.35% | 6.20, 5.60, 6.59% |
+| Delay p95 between good links | 260, 260, 255 ms | 150, 150, 150 ms |
+| First audio p99 | 2,609, 2,773, 2,593 ms | 2,333, 2,322, 2,304 ms |
+| Needless takeovers | 3, 2, 1 | 0, 0, 0 |
+| Planned moves | 0, 0, 0 | 20, 18, 19 |
+| Rejoins of the affected | 4, 14, 3 | 0, 0, 0 |
+| Rejoins without a fault | 21, 11, 17 | 4, 5, 2 |
+| Gap p99, audio | 593, 723, 640 ms | 336, 399, 347 ms |
+| Gap p99, video | 830, 1,866, 1,127 ms | 874, 839, 786 ms |
+| Participants a core | 188, 220, 212 | 251, 253, 222 |
+
+Both stall goals are missed: 7.3% against 2.5%, and 0.58 of the baseline's median against a third. The smaller, longer runs of regions.md gave 4.2 to 4.5%.
+Of the 7.3 points, 4.1 to 4.2 are falls of the downlink's rate and about 1 is the start of tiles. A short run probably raises the worst 1%, since one fall weighs more.
+
+Not measured: the full 300 s, delays within and across regions apart, the round trip to the store that the goal for first audio needs, and `region-loss.yaml`.
