@@ -146,6 +146,7 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [Tests changed with the tombstones](replaced-tests-revival.md)
 - [The reproduction scripts on the rebuilt control plane](repro-scripts.md)
 - [Results up to commit 7f5a4ee](results-7f5a4ee.md) \*
+- [Results with regions](results-regions.md)
 - [Review as a new user](review.md)
 - [The extended search's findings on promise 1](roster-findings-of-the-extended-search.md)
 - [Audit of the tests since 7f5a4ee](test-audit.md)

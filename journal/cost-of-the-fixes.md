@@ -35,16 +35,3 @@ A core carries 9.7% fewer participants by the medians, against 9.3% at c4d66c8. 
 The planning figure stays at 320: 360 × 317 / 351 is 325, rounded down to a multiple of ten.
 
 The video gap's p99 is above 7f5a4ee's in all three runs, which it was not at c4d66c8, and the third run misses the goal of 1.2 s. The cause was not traced. Nothing was tuned.
-
-## Regions, tombstones, sections and the forwarder's split
-
-`steadycall load scenarios/peak.yaml --duration 240s --seed 7301`, three alternating runs each on 32 idle vCPUs. No run had a violation or a refusal.
-
-| Figure | a844f4a3 | 62febfaf |
-|---|---|---|
-| Video stall, worst 1% | 1.81 to 1.89% | 1.63 to 1.83% |
-| Participants a core | 249 to 286; the host was contended for 249 | 288 to 298 |
-| Gap at p99, audio | 337 to 418 ms | 365 to 438 ms |
-| Gap at p99, video | 652 to 846 ms | 673 to 705 ms |
-
-So they cost nothing measurable where no room spans nodes. No tuning lies between the two commits.
