@@ -36,6 +36,8 @@ func newLoadCommand() *cobra.Command {
 	flags.StringVar(&options.local.Cluster.LogDirectory, "log-directory", "", "Keep the logs of the local cluster in this `directory`.")
 	flags.StringToStringVar(&options.local.Cluster.Settings, "set", nil, "Configuration `key=value` for every process of the local cluster.")
 	flags.StringSliceVar(&options.remote.URLs, "url", nil, "Drive the existing cluster with these gateways; needs its token key.")
+	flags.StringSliceVar(&options.remote.RegionNetworks, "region-networks", nil,
+		"The address `ranges` of the existing cluster's servers, for a scenario with regions: us=10.1.0.0/16,eu=10.2.0.0/16.")
 	flags.Var(&options.remote.Shard, "shard", "Run only this part of the rooms.")
 	flags.StringVar(&options.startTime, "start-at", "", "Start at this `time`: RFC 3339 or Unix seconds.")
 	flags.StringVar(&options.recordsPath, "records", "", "Write the records to this `file`, for the merge command.")
@@ -62,7 +64,7 @@ func newLoadCommand() *cobra.Command {
 }
 
 func (o *loadOptions) runLocal(command *cobra.Command, plan *scenario.Plan) (*load.Result, error) {
-	for _, remoteFlag := range []string{"shard", "start-at", "records", "fault-at"} {
+	for _, remoteFlag := range []string{"region-networks", "shard", "start-at", "records", "fault-at"} {
 		if command.Flags().Changed(remoteFlag) {
 			return nil, fmt.Errorf("--%s needs --url", remoteFlag)
 		}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/curvato/steadycall/internal/devcluster"
 	"github.com/curvato/steadycall/internal/pki"
 	"github.com/curvato/steadycall/internal/testbed/report"
 )
@@ -23,6 +24,11 @@ func measureEmulation(t *testing.T, text string) *report.Report {
 	requireNoError(t, os.WriteFile(scenarioPath, []byte(text), 0o600))
 	output, _ := runCommand("load", scenarioPath, "--workers", "1", "--report", reportPath)
 	t.Log(output)
+	return readReport(t, reportPath)
+}
+
+func readReport(t *testing.T, reportPath string) *report.Report {
+	t.Helper()
 	encoded, err := os.ReadFile(reportPath)
 	requireNoError(t, err)
 	result := &report.Report{}
@@ -55,6 +61,23 @@ faults: [{at: 11s, action: isolate-peers, target: "region:in"}]}`)
 	if actual := slices.Sorted(slices.Values(result.Failover.Faults[0].Nodes)); !slices.Equal(actual, expected) {
 		t.Errorf("processes of the fault: expected %v, actual %v", expected, actual)
 	}
+}
+
+// Every server is in us, and the clients are in another region.
+func TestLoadEmulatesRegionsOfExistingCluster(t *testing.T) {
+	cluster := startCluster(t, devcluster.Options{StoreCount: 1, GatewayCount: 1, SFUCount: 1})
+	directory := t.TempDir()
+	scenarioPath, reportPath := filepath.Join(directory, "scenario.yaml"), filepath.Join(directory, "report.json")
+	requireNoError(t, os.WriteFile(scenarioPath, []byte(`{duration: 8s, cluster: {regions: {us: 1, in: 0}, region_rtt: {us-in: 200ms}},
+links: {in: `+emulatedLink+`}, rooms: [{size: 2, links: in, regions: in, join: {over: 1s}}]}`), 0o600))
+	arguments := []string{"load", scenarioPath, "--url", cluster.GatewayURLs[0], "--secrets.token-key-files", cluster.TokenKeyFile, "--region-networks"}
+	expectCommandFailure(t, `such as eu=10.2.0.0/16, got "eu=127.0.0.0/8"`, append(arguments, "eu=127.0.0.0/8")...)
+	expectCommandFailure(t, "no prefix contains 127.0.0.1, the address of gateway", append(arguments, "us=127.1.0.0/16")...)
+	output, _ := runCommand(append(arguments, "us=127.0.0.0/8", "--report", reportPath)...)
+	t.Log(output)
+	result := readReport(t, reportPath)
+	checkFigure(t, "delay p95, ms", result.Links["in"].DelayP95Millis, 220, 10_000)
+	checkFigure(t, "longest acknowledgement, ms", result.Joins.AckMaxMillis, 660, 8_000)
 }
 
 // Each store member has its own zone, so a commit takes a round trip.

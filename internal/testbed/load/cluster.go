@@ -91,7 +91,7 @@ func startLocalCluster(ctx context.Context, plan *scenario.Plan, options devclus
 	}
 	c.network = serverNetwork{
 		nodes: map[netip.AddrPort]*serverLink{}, gateways: map[string]*serverLink{},
-		cluster: servers, hasShapers: slices.ContainsFunc(plan.Faults, isShaping),
+		gatewayRegions: servers.ListGatewayRegions(), cluster: servers, hasShapers: slices.ContainsFunc(plan.Faults, isShaping),
 	}
 	for _, child := range c.Processes {
 		process := &localProcess{Process: child}

@@ -23,8 +23,8 @@ func (h *host) newDialer() *gatewayDialer {
 	}}
 	if len(cluster.Regions) > 0 {
 		dialer.URLs, dialer.FirstIndex, dialer.KeepsOrder, dialer.PrefersNearest = nil, 0, true, true
-		for _, index := range cluster.ListGateways(h.member) {
-			path := cluster.GetRegionPath(h.member.Region, cluster.LocateInTurn(index).Region)
+		for _, index := range cluster.SelectGateways(h.member, config.network.gatewayRegions) {
+			path := cluster.GetRegionPath(h.member.Region, config.network.gatewayRegions[index])
 			dialer.URLs = append(dialer.URLs, config.signallingURLs[index])
 			dialer.roundTrips = append(dialer.roundTrips, path.RoundTrip)
 		}

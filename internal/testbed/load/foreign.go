@@ -30,7 +30,7 @@ type ForeignOptions struct {
 // without server faults. The promises are not checked, so the report has no
 // Violations. Its cost counts packets at the generator's sockets.
 func RunForeign(ctx context.Context, plan *scenario.Plan, options ForeignOptions) (*report.Report, error) {
-	if err := checkRemoteKeys(plan.Scenario); err != nil {
+	if err := checkRemoteKeys(plan.Scenario, false); err != nil {
 		return nil, err
 	}
 	// The harness signs a token for each participant, which a foreign client ignores.

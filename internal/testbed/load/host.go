@@ -47,7 +47,7 @@ func (h *host) handleDatagram(source netip.AddrPort, payload []byte) {
 	if h.config.recordsSilences {
 		h.loop.recordActivity(source, payload, h.config.plan.Duration)
 	}
-	switch node := h.config.network.nodes[source]; {
+	switch node := h.findNode(source); {
 	case node == nil:
 		h.participant.HandleDatagram(source, payload)
 	case node.outbound.isBlocked.Load():
@@ -60,7 +60,7 @@ func (h *host) handleDatagram(source netip.AddrPort, payload []byte) {
 
 // SendDatagram implements sdk.Socket.
 func (h *host) SendDatagram(destination netip.AddrPort, payload []byte) {
-	switch node := h.config.network.nodes[destination]; {
+	switch node := h.findNode(destination); {
 	case node == nil:
 		h.writeDatagram(destination, payload)
 	case node.inbound.isBlocked.Load():

@@ -18,7 +18,10 @@ func checkLocalKeys(s *scenario.Scenario) error {
 }
 
 // checkRemoteKeys refuses a scenario with a key that needs control of the servers or their network.
-func checkRemoteKeys(s *scenario.Scenario) error {
-	return s.RefuseClusterKeys("cannot be emulated on an existing cluster; remove the key, or run without --url",
-		"regions", "zone_rtt", "node_cores")
+func checkRemoteKeys(s *scenario.Scenario, hasRegionNetworks bool) error {
+	err := s.RefuseClusterKeys("cannot be emulated on an existing cluster; remove the key, or run without --url", "zone_rtt", "node_cores")
+	if !hasRegionNetworks {
+		return cmp.Or(s.RefuseClusterKeys("cannot be emulated on an existing cluster without --region-networks", "regions"), err)
+	}
+	return err
 }

@@ -23,7 +23,11 @@ type serverNetwork struct {
 	nodes map[netip.AddrPort]*serverLink
 	// gateways is keyed by host:port.
 	gateways map[string]*serverLink
-	cluster  *scenario.Cluster
+	// gatewayRegions is indexed like the signalling URLs. It is unused in a cluster without regions.
+	gatewayRegions []int
+	// regionNetworks replaces nodes for an existing cluster.
+	regionNetworks []regionNetwork
+	cluster        *scenario.Cluster
 	// hasShapers means that a fault of the plan uses the processes' shapers.
 	hasShapers bool
 }

@@ -23,7 +23,9 @@ type RemoteOptions struct {
 	// URLs are the base URLs of the cluster's gateways.
 	URLs    []string
 	Keyring *protocol.Keyring
-	Shard   Shard
+	// RegionNetworks locate the servers, for a scenario with regions. Each is REGION=PREFIX.
+	RegionNetworks []string
+	Shard          Shard
 	// StartTime is time 0 of the plan; the zero value means as soon as possible.
 	StartTime time.Time
 	// LoopCount is as in LocalOptions.
@@ -76,10 +78,14 @@ func (s *Shard) selectRooms(plan *scenario.Plan) []*scenario.Room {
 // no server faults. It prefixes the names of plan's rooms, so that the run meets
 // neither real calls nor the members of an earlier run.
 func RunRemote(ctx context.Context, plan *scenario.Plan, options RemoteOptions) (*Result, error) {
-	if err := checkRemoteKeys(plan.Scenario); err != nil {
+	if err := checkRemoteKeys(plan.Scenario, len(options.RegionNetworks) > 0); err != nil {
 		return nil, err
 	}
 	urls, err := wsdialer.ParseURLs(options.URLs)
+	if err != nil {
+		return nil, err
+	}
+	network, err := newRemoteNetwork(ctx, &plan.Scenario.Cluster, options.RegionNetworks, urls)
 	if err != nil {
 		return nil, err
 	}
@@ -94,7 +100,7 @@ func RunRemote(ctx context.Context, plan *scenario.Plan, options RemoteOptions) 
 	}
 	generator, err := startGenerator(generatorConfig{
 		plan: plan, rooms: options.Shard.selectRooms(plan), signallingURLs: urls, keyring: options.Keyring,
-		localAddress: netip.IPv6Unspecified(), network: &serverNetwork{}, loopCount: int(options.LoopCount), recordsSilences: true,
+		localAddress: netip.IPv6Unspecified(), network: network, loopCount: int(options.LoopCount), recordsSilences: true,
 	})
 	if err != nil {
 		return nil, err

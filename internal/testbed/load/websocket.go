@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/url"
 
 	"github.com/curvato/steadycall/internal/transport/tcp"
 )
@@ -26,9 +27,13 @@ type upgradeTransport struct {
 	clientRegion int
 }
 
+func formatDialAddress(httpURL *url.URL) string {
+	return net.JoinHostPort(httpURL.Hostname(), cmp.Or(httpURL.Port(), httpURL.Scheme))
+}
+
 func (t upgradeTransport) RoundTrip(request *http.Request) (response *http.Response, err error) {
 	ctx, url := request.Context(), request.URL
-	address := net.JoinHostPort(url.Hostname(), cmp.Or(url.Port(), url.Scheme))
+	address := formatDialAddress(url)
 	var socket net.Conn
 	socket, err = tcp.Dial(ctx, address)
 	if err != nil {

@@ -124,6 +124,20 @@ func (c *Cluster) GetRegionPath(a, b int) Path {
 // ListGateways returns the indexes of the gateways of a cluster with Regions, in the order in which member tries them:
 // those of its own region, and then the others by distance. The members of a region alternate between its gateways.
 func (c *Cluster) ListGateways(member *Participant) []int {
+	return c.SelectGateways(member, c.ListGatewayRegions())
+}
+
+// ListGatewayRegions returns the region of each gateway.
+func (c *Cluster) ListGatewayRegions() []int {
+	regions := make([]int, c.Gateways)
+	for index := range regions {
+		regions[index] = c.LocateInTurn(index).Region
+	}
+	return regions
+}
+
+// SelectGateways is ListGateways for gateways that lie in gatewayRegions. A member gets at most gatewaysPerRegion of each region.
+func (c *Cluster) SelectGateways(member *Participant, gatewayRegions []int) []int {
 	regions := []int{member.Region}
 	for region := range c.Regions {
 		if region != member.Region {
@@ -134,8 +148,14 @@ func (c *Cluster) ListGateways(member *Participant) []int {
 	slices.SortStableFunc(regions, func(a, b int) int { return cmp.Compare(roundTrips[a], roundTrips[b]) })
 	var gateways []int
 	for _, region := range regions {
-		for offset := range gatewaysPerRegion {
-			gateways = append(gateways, (member.Index+offset)%gatewaysPerRegion*len(c.Regions)+region)
+		var candidates []int
+		for index, gatewayRegion := range gatewayRegions {
+			if gatewayRegion == region {
+				candidates = append(candidates, index)
+			}
+		}
+		for offset := range min(gatewaysPerRegion, len(candidates)) {
+			gateways = append(gateways, candidates[(member.Index+offset)%len(candidates)])
 		}
 	}
 	return gateways
