@@ -62,11 +62,9 @@ Every run is listed. All shared four cores with other jobs. "Overlaps" is `-faul
 
 The checker was wrong once. In the first run of seed 1003 it also reported ended rooms that answered 404 after their last copy had been destroyed. It now requires only that such a room stays empty.
 
-## Open: the gaps of seed 1006
+## The gaps of seed 1006
 
 The 76 notices are three events in three rooms, 9 s and 43 s after `wipe-store-kill-owner`. Each came with the timeout of a member that had vanished before that fault, and with the owner's warning that messages may have been lost.
-No message was missing. So they are the [false gap](messages-through-store-loss.md) that `docs/failover.md` states: a sender times out before it has shown its position.
+No message was missing. A sender had timed out before it showed its position.
 
-The checker does not know that case. It allows a gap only if the loss follows the receiver's previous message, or is at most 3 s old. It was left unchanged, since nobody could have reviewed a change.
-It should also allow a gap at the leave of a member that joined before such a loss and never resumed after it. Until then a run can fail in this way.
-The case is common: one vanished member in the last 30 s suffices.
+The first proposal was to let the checker allow that gap. The [product was fixed](bugs/false-gap-at-absent-sender.md) instead, and the checker is unchanged.

@@ -42,7 +42,7 @@ The first run waited 63 s for its host. The CPU cost is about 4%. The time of a 
 
 **Limits.**
 
-- A gap can be false: the store and the owner were lost, and a sender left before it showed its index. The standbys see the same if it had sent a message that reached none of them. The checker allows that notice, but no missing message.
+- A gap can be false: the store and the owner were lost, and a sender left before it showed its index. The standbys see the same if it had sent a message that reached none of them. The checker allows that notice, but no missing message. It is [now limited](bugs/false-gap-at-absent-sender.md) to senders that were attached at the loss.
 - A lost message is not reported if everyone who saw it is gone, and no surviving copy lists its sender.
 - Nor is it if its sender never returns, and the room continues from an earlier owner's own state or from a rolled-back disk. A timeout could count there too, at the cost of a false gap after every loss of the store.
 - SDKs before this change can deliver a message twice after a roster reset.

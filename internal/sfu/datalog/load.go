@@ -155,15 +155,25 @@ func (l *Log) finishLoad(now eventloop.Time) {
 	l.setClock(now, l.loader.clock)
 	// An epoch can repeat in a later generation, so the counter starts at a different value in each.
 	l.nextIndex = max(uint64(l.owner.Epoch)<<epochShift+uint64(l.generationHash), l.committedIndex, l.position.LastIndex) + 1
-	if !l.position.IsTracked || l.committedIndex != l.position.LastIndex {
-		// The header is from a backup, an earlier release or a node that lacked the last entries, so later messages
-		// may have existed too.
-		loss := newLossRecord(l.nextIndex, l.loader.lastMemberID)
-		loss.commitTime = l.loader.clock
-		l.loadRecord(loss)
+	switch position := l.position; {
+	case position.IsTracked && l.committedIndex == position.LastIndex:
+	case position.IsTracked && l.committedIndex < position.LastIndex && position.UnverifiedVersion != 0:
+		// The header is from a backup, or from a standby that lacked the last entries. A member that has received
+		// LastIndex misses none of those, and the senders' positions tell whether later ones existed.
+		l.loadLoss(position.LastIndex)
+	default:
+		// The header is from an earlier release or contradicts the keys, so later messages may have existed too.
+		l.loadLoss(l.nextIndex)
 		l.nextIndex++
 		l.MarkVerified()
 	}
 	l.loader = nil
 	l.expireBySize(now)
+}
+
+// loadLoss adds a gap up to index for the members at the claim.
+func (l *Log) loadLoss(index uint64) {
+	loss := newLossRecord(index, l.loader.lastMemberID)
+	loss.commitTime = l.loader.clock
+	l.loadRecord(loss)
 }

@@ -30,7 +30,8 @@ type roomData struct {
 	// isOpen means that the log is loaded, and that deferred has run.
 	isOpen bool
 	// deferred holds the messages that have arrived before that, and the leaves that follow them.
-	deferred      []func()
+	deferred []func()
+	// deferredBytes also counts the messages of blocked senders.
 	deferredBytes int
 	// waiters run once the log has committed their index.
 	waiters    []commitWaiter
@@ -54,6 +55,12 @@ type senderState struct {
 	minAttempt uint32
 	// isRestarted means that the next message is the first of such a connection.
 	isRestarted bool
+	// resumeIndex is the position of the latest resume at this owner, and at least 1. It is 0 without one.
+	resumeIndex uint64
+	// isBlocked means that a standby may still have a FinalDataIndex. blockedCallbacks holds the member's messages
+	// meanwhile, and a leave that follows them.
+	isBlocked        bool
+	blockedCallbacks []func()
 }
 
 // getAcceptedSequence returns the sequence after which the member's next new message follows.
@@ -71,16 +78,19 @@ func (m *Member) handleData(message protocol.Data) {
 		return
 	}
 	message.From, message.FromIdentity, message.FromName, message.Index = record.ID, record.Identity, record.Name, 0
-	switch size := datalog.GetSize(&message); {
-	case bool(message.IsUnreliable):
+	if message.IsUnreliable {
 		r.relayUnreliable(message)
-	case data.isOpen:
+		return
+	}
+	m.clearFinalDataIndex()
+	switch size := datalog.GetSize(&message); {
+	case data.isOpen && !m.sender.isBlocked:
 		m.acceptData(message)
 	case data.deferredBytes+size > datalog.MaxPendingBytes:
 		m.closeForBacklog()
 	default:
 		data.deferredBytes += size
-		data.deferred = append(data.deferred, func() {
+		m.runWhenUnblocked(func() {
 			if data.deferredBytes -= size; r.members.Get(record.ID) == m {
 				m.acceptData(message)
 			}
@@ -151,8 +161,17 @@ func (m *Member) closeForRetry(delay time.Duration, cause string) {
 
 // runAfterOwnData calls callback once the leaving member's accepted messages have committed.
 func (m *Member) runAfterOwnData(callback func()) {
-	m.checkFinalPosition()
-	m.room.runAfterDataLoad(func() { m.runAfterAcceptedData(callback) })
+	m.setFinalDataIndex()
+	m.runWhenUnblocked(func() { m.runAfterAcceptedData(callback) })
+}
+
+// runWhenUnblocked is runAfterDataLoad, which also waits for the end of isBlocked.
+func (m *Member) runWhenUnblocked(callback func()) {
+	if m.sender.isBlocked {
+		m.sender.blockedCallbacks = append(m.sender.blockedCallbacks, callback)
+	} else {
+		m.room.runAfterDataLoad(callback)
+	}
 }
 
 // runAfterDataLoad calls callback once the log is loaded, and has the messages that arrived before.

@@ -12,6 +12,7 @@ import (
 // startData sets the positions from which the member's new attachment sends and receives.
 func (m *Member) startData() {
 	a, sender := m.attachment, &m.sender
+	m.clearFinalDataIndex()
 	sender.gapTime = 0
 	sender.isRestarted = sender.minAttempt != 0 && a.Request.Attempt >= sender.minAttempt && !a.Request.IsReattachment
 	if a.dataStartIndex = a.Request.Cursor.DataIndex; m.room.data.log != nil && m.room.data.log.IsLoaded() {

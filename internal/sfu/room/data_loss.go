@@ -1,6 +1,7 @@
 package room
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/curvato/steadycall/protocol"
@@ -8,6 +9,7 @@ import (
 
 // A message is lost if it reached no standby, and its owner was lost with the store. No server then knows that it
 // existed, but its sender has seen its index. So the members' positions decide whether the room is told of a gap.
+// A sender that is detached or leaving may never show its position, so its owner replicates a FinalDataIndex instead.
 
 // lossEvidence is what the members have shown this owner.
 type lossEvidence struct {
@@ -15,6 +17,8 @@ type lossEvidence struct {
 	unverified map[protocol.MemberID]bool
 	// generationID is the latest in which this owner has appended a loss. That bounds the effect of invented indexes.
 	generationID string
+	// lossIndex is the index of that loss.
+	lossIndex uint64
 }
 
 func (r *Room) setDataGeneration() {
@@ -53,15 +57,52 @@ func (m *Member) handleUnknownPosition() {
 	}
 }
 
-// checkFinalPosition takes a member that requests its leave, whose connection may close before the log is loaded.
-func (m *Member) checkFinalPosition() {
-	if r, a := m.room, m.attachment; a != nil && !r.data.isOpen {
-		r.runAfterDataLoad(func() {
-			if r.data.log.IsKnownIndex(a.Request.Cursor.DataIndex) {
-				r.handleKnownPosition(m.state.Record.ID)
-			}
-		})
+// recordResumePosition keeps the position of a resume, whose connection may close before it reads the log.
+func (m *Member) recordResumePosition(index uint64) {
+	m.sender.resumeIndex = max(1, index)
+	m.checkRecordedPosition()
+}
+
+// checkRecordedPosition verifies the member by its latest resume, or else by an earlier owner's FinalDataIndex.
+func (m *Member) checkRecordedPosition() {
+	r, id := m.room, m.state.Record.ID
+	index := cmp.Or(m.sender.resumeIndex, m.state.FinalDataIndex)
+	if r.data.loss.unverified[id] && index != 0 && r.data.log.IsLoaded() && r.data.log.IsKnownIndex(index) {
+		r.handleKnownPosition(id)
 	}
+}
+
+// setFinalDataIndex applies to a verified sender that is detached or leaving, once all its messages have committed.
+func (m *Member) setFinalDataIndex() {
+	r, state := m.room, &m.state
+	isAbsent := m.attachment == nil || state.IsLeaving
+	if !isAbsent || state.FinalDataIndex != 0 || !state.Record.Rights.CanSendData || !r.data.isOpen || r.isFollower() {
+		return
+	}
+	if id := state.Record.ID; m.sender.isBlocked || r.data.loss.unverified[id] || r.data.log.HasPendingMessage(id) {
+		return
+	}
+	// The loss may wait for its commit, and may stand for a message of this member.
+	state.FinalDataIndex = max(1, r.data.log.GetCommittedIndex(), r.data.loss.lossIndex)
+	m.MarkChanged(true)
+}
+
+// clearFinalDataIndex blocks the member's messages until each standby has cleared it too, or has failed.
+func (m *Member) clearFinalDataIndex() {
+	if m.state.FinalDataIndex == 0 {
+		return
+	}
+	m.state.FinalDataIndex, m.sender.isBlocked = 0, true
+	m.MarkChanged(true)
+	m.room.holders.RunAfterReplication(func() {
+		callbacks := m.sender.blockedCallbacks
+		m.sender.isBlocked, m.sender.blockedCallbacks = false, nil
+		for _, callback := range callbacks {
+			if !m.room.isClosed {
+				m.room.runAfterDataLoad(callback)
+			}
+		}
+	})
 }
 
 // findCommonMemberID returns the highest ID of the members that have joined before the latest loss of the store, or 0.
@@ -99,8 +140,8 @@ func (a *attachment) refuseFormerMember(refusal *protocol.Error) {
 
 func (r *Room) appendLoss() {
 	r.logger.Warn("data messages may have been lost with the store and their owner")
-	r.data.loss = lossEvidence{generationID: r.service.config.GetGeneration().ID}
 	r.data.log.AppendLoss(protocol.MemberID(r.rosterVersion))
+	r.data.loss = lossEvidence{generationID: r.service.config.GetGeneration().ID, lossIndex: r.data.log.GetLastIndex()}
 	r.requestDataWrite()
 }
 

@@ -80,6 +80,9 @@ func (r *Room) handleDataPage(page []store.Entry) {
 		return
 	}
 	r.holders.RequestPayloads()
+	for m := range r.members.IterateValues() {
+		m.checkRecordedPosition()
+	}
 	r.checkUnverifiedSenders()
 	for _, m := range r.members.ListValues() {
 		if m.attachment != nil {

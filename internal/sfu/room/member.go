@@ -216,5 +216,6 @@ func (m *Member) handleSubscription(subscription protocol.Subscription) {
 func (m *Member) runTick() {
 	m.checkPresence()
 	m.checkDataGap()
+	m.setFinalDataIndex()
 	m.media.RunTick()
 }

@@ -51,6 +51,7 @@ func (m *Member) handleResume(a *attachment) {
 		return
 	}
 	m.recordPresence()
+	m.recordResumePosition(a.Request.Cursor.DataIndex)
 	if m.isConfirmedByClaim(a.Request) {
 		m.confirmAttachment(a)
 		return

@@ -71,6 +71,7 @@ type Holders interface {
 	SendChanges()
 	CheckStandbys()
 	IsAppointing() bool
+	RunAfterReplication(callback func())
 	RunAfterReplicatedCommit(callback func())
 	RequestVersionAcks(rosterVersion uint64)
 	PayloadHolders

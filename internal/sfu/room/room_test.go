@@ -44,6 +44,7 @@ func (absentHolders) MarkChanged(protocol.MemberID, bool)  {}
 func (absentHolders) SendChanges()                         {}
 func (absentHolders) CheckStandbys()                       {}
 func (absentHolders) IsAppointing() bool                   { return false }
+func (absentHolders) RunAfterReplication(done func())      { done() }
 func (absentHolders) RunAfterReplicatedCommit(func())      {}
 func (absentHolders) RequestVersionAcks(uint64)            {}
 func (absentHolders) GetHolders() ([]roster.Grant, uint64) { return nil, 0 }

@@ -1,0 +1,167 @@
+package control_test
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/store/backup"
+	"github.com/curvato/steadycall/internal/cluster/store/memstore"
+	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
+)
+
+// closeConnection closes the member's socket, and prevents a resume until IsOffline is reset.
+func closeConnection(c *cluster, member *client) {
+	member.Disconnect()
+	member.IsOffline = true
+	c.Loop.RunFor(20 * time.Millisecond)
+}
+
+func restartRoomOwner(c *cluster) {
+	owner, _ := c.GetRoles(room)
+	owner.Restart()
+}
+
+func waitForMemberCount(c *cluster, observer *client, count int) {
+	c.WaitUntil(time.Minute, fmt.Sprintf("the roster has %d members", count), func() bool { return len(observer.Members) == count })
+	c.Loop.RunFor(time.Second)
+}
+
+func TestAbsentSenderWhoseMessagesSurviveCausesNoGap(t *testing.T) {
+	for name, applyFault := range map[string]func(c *cluster, sender *client){
+		"it has closed its connection": func(c *cluster, sender *client) {
+			closeConnection(c, sender)
+			loseStoreWithOwner(c)
+		},
+		"its gateway is lost too": func(c *cluster, sender *client) {
+			closeConnection(c, sender)
+			c.IsStoreDown = true
+			sender.GetGateway().Restart()
+			loseStoreWithOwner(c)
+		},
+		"its gateway has exited earlier": func(c *cluster, sender *client) {
+			sender.IsOffline = true
+			sender.GetGateway().Restart()
+			c.Loop.RunFor(2 * time.Second)
+			loseStoreWithOwner(c)
+		},
+		"the owner changes before and after the loss": func(c *cluster, sender *client) {
+			closeConnection(c, sender)
+			restartRoomOwner(c)
+			c.Loop.RunFor(3 * time.Second)
+			loseStoreWithOwner(c)
+			restartRoomOwner(c)
+		},
+		"its leave has waited for the store": func(c *cluster, sender *client) {
+			c.IsStoreDown = true
+			sender.Leave()
+			c.Loop.RunFor(20 * time.Millisecond)
+			sender.IsOffline = true
+			sender.GetGateway().Restart()
+			loseStoreWithOwner(c)
+		},
+		"it has resumed only provisionally": func(c *cluster, sender *client) {
+			c.IsStoreDown = true
+			restartRoomOwner(c)
+			c.Loop.RunFor(2 * time.Second)
+			closeConnection(c, sender)
+			loseStore(c, memstore.New())
+		},
+	} {
+		for messageCount := range 2 {
+			t.Run(fmt.Sprintf("%s, %d messages", name, messageCount), func(t *testing.T) {
+				t.Parallel()
+				c := controltest.New(t, controltest.Options{NodeCount: 5})
+				clients := c.StartRoom(room, 2)
+				sender, receiver := clients[0], clients[1]
+				expected := sendNumberedData(c, sender, "", messageCount, 50*time.Millisecond)
+				applyFault(c, sender)
+				waitForMemberCount(c, receiver, 1)
+				expected = append(expected, sendNumberedData(c, receiver, "later ", 1, time.Second)...)
+				checkDataTexts(t, expected, receiver)
+				checkDataGapCount(t, 0, receiver)
+			})
+		}
+	}
+}
+
+// The standbys have seen the sender detach, and must not rely on that after its return.
+func TestLostMessageOfASenderThatHasReturnedIsReported(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{})
+	clients := c.StartRoom(room, 2)
+	sender, receiver := clients[0], clients[1]
+	closeConnection(c, receiver)
+	closeConnection(c, sender)
+	sender.IsOffline = false
+	c.WaitUntil(time.Second, "the sender has resumed", sender.IsConfirmed)
+	c.Loop.RunFor(10 * time.Millisecond)
+	owner, _ := c.GetRoles(room)
+	owner.SetBlockedPeers(c.ListStandbys(room)...)
+	checkDataTexts(t, sendNumberedData(c, sender, "lost ", 1, 50*time.Millisecond), sender)
+	closeConnection(c, sender)
+	loseStoreWithOwner(c)
+	receiver.IsOffline = false
+	waitForMemberCount(c, receiver, 1)
+	checkDataTexts(t, nil, receiver)
+	checkDataGapCount(t, 1, receiver)
+}
+
+func TestMessagesOfAReturningSenderWaitUntilTheStandbysKnowOfItsResume(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{NodeCount: 5})
+	clients := c.StartRoom(room, 2)
+	sender, receiver := clients[0], clients[1]
+	closeConnection(c, sender)
+	c.ListStandbys(room)[1].SetPaused(true)
+	sender.IsOffline = false
+	c.WaitUntil(300*time.Millisecond, "the sender has resumed", sender.IsConfirmed)
+	expected := sendNumberedData(c, sender, "", 3, 20*time.Millisecond)
+	checkDataTexts(t, nil, sender, receiver)
+	// The leave must not overtake the messages, which continue once the standby has failed.
+	sender.Leave()
+	c.WaitUntil(time.Second, "the sender has left", func() bool { return len(receiver.Members) == 1 })
+	checkDataTexts(t, expected, receiver)
+}
+
+func TestRestoreOfABackupCausesAGapOnlyWhereAMessageCanBeMissing(t *testing.T) {
+	for name, test := range map[string]struct {
+		missedCountBefore, missedCountAfter int
+		isSenderAbsent                      bool
+		expectedGapCount                    int
+	}{
+		"every member has every message":     {},
+		"a message precedes the backup":      {missedCountBefore: 1, expectedGapCount: 1},
+		"a message follows the backup":       {missedCountAfter: 1, expectedGapCount: 1},
+		"the sender of a later one vanishes": {missedCountAfter: 1, isSenderAbsent: true, expectedGapCount: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := controltest.New(t, controltest.Options{})
+			clients := c.StartRoom(room, 2)
+			sender, receiver := clients[0], clients[1]
+			expected := sendNumberedData(c, sender, "received ", 2, 50*time.Millisecond)
+			closeConnection(c, receiver)
+			sendNumberedData(c, sender, "before ", test.missedCountBefore, 50*time.Millisecond)
+			file, image := &bytes.Buffer{}, memstore.New()
+			if _, err := backup.Save(newExecutor(c.Database), file); err != nil {
+				t.Fatal(err)
+			}
+			sendNumberedData(c, sender, "after ", test.missedCountAfter, 50*time.Millisecond)
+			if _, err := backup.Restore(newExecutor(image), file); err != nil {
+				t.Fatal(err)
+			}
+			sender.IsOffline, receiver.IsOffline = test.isSenderAbsent, false
+			restartWithStore(c, image)
+			c.Loop.RunFor(40 * time.Second)
+			killRoomOwner(c)
+			expected = append(expected, sendNumberedData(c, receiver, "later ", 1, 3*time.Second)...)
+			checkDataTexts(t, expected, receiver)
+			checkDataGapCount(t, test.expectedGapCount, receiver)
+			if test.missedCountAfter == 0 {
+				checkDataGapCount(t, 0, sender)
+			}
+		})
+	}
+}

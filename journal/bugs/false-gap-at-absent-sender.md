@@ -1,0 +1,30 @@
+# A `dataGap` with nothing missing, at the leave of an absent sender
+
+**How it showed.** `go run ./test/blackbox -seed 1006` had 76 violations of "data gap cause". Each came with the timeout of a member that had vanished before the store and its owner were lost.
+
+**Cause.** Only a resume that was attached when the log loaded could show that a sender's messages had survived. Three kinds of evidence were unused.
+
+| Evidence | Fix |
+|---|---|
+| The old owner knew that the sender was detached or leaving, with no pending message. | It replicates `MemberState.FinalDataIndex`. A successor whose log has that index needs no resume. |
+| The sender had resumed provisionally during the outage, and vanished before the load. | The member keeps the position of each resume. That replaces the special case for a leave. |
+| After a restore, a member had received the backup's last message. | The loss record ends at the header's `LastIndex`, and not after it. Later messages are left to the senders' positions, as for a standby's copy. |
+
+A stale `FinalDataIndex` would hide a loss. So a resume clears it, and the sender's messages wait until each standby has acknowledged that or has failed.
+The round trip overlaps the client's own. A hung standby delays such a sender by up to the 600 ms of `StandbyTimeout`, and nobody else.
+
+| Rejected, without a trial | Reason |
+|---|---|
+| The checker allows the gap | One closed browser tab in the last 30 s would still mislead the whole room. |
+| No gap at a timeout | An echoed message could be lost without notice. |
+| Every echo waits for the standbys | A hung standby stops all chat, and an owner must still continue alone. |
+| The gateways remember each room's last index | The fault of seed 1006 also kills a gateway. |
+| A `FinalDataIndex` for every idle sender | Each first message would wait for a hung standby, and the second limit below would apply to everyone. |
+
+**Limits.**
+
+- A sender is attached when its owner and the store are lost, and no resume or reattachment follows. The gap stays, since its last message may have reached no standby. The black-box checker reports it if it comes over 3 s after the fault.
+  So does a restore without surviving nodes, for a sender that never returns.
+- The fix adds one unreported loss, of the kind that a lost join already had. A standby is cut off for over 600 ms, and misses a sender's resume. The store and every other holder are then lost, and nobody who saw the message returns.
+
+**Tests.** `internal/sfu/control/data_absent_sender_test.go`. All 12 cases of absent senders and two of the four restores fail without the fix. A build that never clears the index fails the two tests of a returning sender.
