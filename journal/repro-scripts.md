@@ -19,8 +19,8 @@ They ran unchanged against a844f4a3, three at a time on four cores that tests an
 | Script | First run | Outcome |
 |---|---|---|
 | `field/22` | 3.0 to 5.2 layer switches a minute at four rates, against 3 | **Fails.** A known issue of the fallback stream, in simulation. |
-| `field/61` | Picture-in-picture in a shadow root gets no frame in a hidden tab | **Fails**, as at 59a92dc7. It now has an expected-failure test. |
-| `field/63` | A `Room` in Vue's `ref()` throws | **Fails**, as at 59a92dc7. It now has an expected-failure test. |
+| `field/61` | Picture-in-picture in a shadow root gets no frame in a hidden tab | Since fixed, and passes. The document names the shadow host as its `pictureInPictureElement`, so the SDK now asks the element's root, and listens on the element. |
+| `field/63` | A `Room` in Vue's `ref()` throws | Since fixed, and passes. Vue's proxy has no private fields. Vue wraps no object with its own `Symbol.toStringTag`, which rooms, participants and tracks now have. |
 | `field/34` | The screen fell from 1080p to 540p once | Passes on free cores, at f3bee7e9. The cause was not traced. |
 | `review/01` | 2 unplanned takeovers | The same |
 | `load/olddisk`, `operator/01`, `roster/08` | Their tokens have no `iat` | Pass with it |

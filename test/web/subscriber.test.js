@@ -83,15 +83,17 @@ for (const tileCount of [1, 256]) {
   });
 }
 
-test(
-  'an element in a shadow root stays subscribed in picture-in-picture while its tab is hidden',
-  { todo: "the document's pictureInPictureElement is the shadow host" },
-  (context) => {
-    const { showCamera, getTiles } = startSubscriber(context);
-    const element = showCamera(1, [640, 360]);
-    Object.assign(element, { getRootNode: () => ({ pictureInPictureElement: element }) });
-    Object.assign(element.ownerDocument, { hidden: true, pictureInPictureElement: { localName: 'call-tile' } });
-    element.ownerDocument.dispatchEvent(new Event('visibilitychange'));
-    assert.equal(getTiles().length, 1);
-  },
-);
+test('an element in a shadow root stays subscribed in picture-in-picture while its tab is hidden', (context) => {
+  const { showCamera, getTiles } = startSubscriber(context);
+  const element = showCamera(1, [640, 360]);
+  const shadowRoot = { pictureInPictureElement: element };
+  Object.assign(element, { getRootNode: () => shadowRoot });
+  Object.assign(element.ownerDocument, { hidden: true, pictureInPictureElement: { localName: 'call-tile' } });
+  element.ownerDocument.dispatchEvent(new Event('visibilitychange'));
+  context.mock.timers.tick(1100);
+  assert.equal(getTiles().length, 1);
+  Object.assign(shadowRoot, { pictureInPictureElement: null });
+  element.dispatchEvent(new Event('leavepictureinpicture'));
+  context.mock.timers.tick(1100);
+  assert.equal(getTiles().length, 0);
+});

@@ -44,4 +44,12 @@ export class Emitter {
       }
     }
   }
+
+  /**
+   * Keeps Vue from wrapping the instance in a proxy, which would lack the private fields.
+   * @internal
+   */
+  get [Symbol.toStringTag]() {
+    return 'Emitter';
+  }
 }

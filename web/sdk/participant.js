@@ -37,6 +37,14 @@ export class Participant {
     this.identity = identity;
     this.name = name?.trim() ? name : identity;
   }
+
+  /**
+   * Keeps Vue from wrapping the instance in a proxy, which would lack the private fields.
+   * @internal
+   */
+  get [Symbol.toStringTag]() {
+    return 'Participant';
+  }
 }
 
 /** Another member of the room. */

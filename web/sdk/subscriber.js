@@ -17,7 +17,8 @@ const HEIGHT_TOLERANCE = 4;
 const MAX_TILE_COUNT = 256;
 /** No event reports that an element has moved to another window. Its video can pause for this long after a move. */
 const DOCUMENT_POLL_INTERVAL_MS = 1000;
-const DOCUMENT_EVENTS = ['visibilitychange', 'enterpictureinpicture', 'leavepictureinpicture'];
+/** From inside a shadow root, none of these reaches the document. */
+const ELEMENT_EVENTS = ['resize', 'enterpictureinpicture', 'leavepictureinpicture'];
 
 /**
  * Returns the shorter side of the displayed picture, by which the server compares layers.
@@ -56,12 +57,15 @@ class ElementWatcher {
       observer.observe(element);
       signal.addEventListener('abort', () => observer.disconnect());
     }
-    element.addEventListener('resize', handleChange, { signal });
-    for (const name of DOCUMENT_EVENTS) this.document.addEventListener(name, handleChange, { signal });
+    for (const name of ELEMENT_EVENTS) element.addEventListener(name, handleChange, { signal });
+    this.document.addEventListener('visibilitychange', handleChange, { signal });
   }
 
   get isVisible() {
-    return this.#element === this.document.pictureInPictureElement || (this.#isIntersecting && !this.document.hidden);
+    if (this.#isIntersecting && !this.document.hidden) return true;
+    // For an element in a shadow root, the document names the host.
+    const roots = [this.document, /** @type {ShadowRoot} */ (this.#element.getRootNode())];
+    return roots.some((root) => root.pictureInPictureElement === this.#element);
   }
 
   close() {

@@ -214,6 +214,14 @@ export class Track {
     // The promise is also rejected if a later change or detach() interrupts it.
     element.play().catch((error) => error.name === 'NotAllowedError' && this.handleBlockedPlayback());
   }
+
+  /**
+   * Keeps Vue from wrapping the instance in a proxy, which would lack the private fields.
+   * @internal
+   */
+  get [Symbol.toStringTag]() {
+    return 'Track';
+  }
 }
 
 /** A microphone, camera or screen capture of this client. */
