@@ -76,14 +76,14 @@ func (g *Gateway) newStoreError(operation string, err error) *protocol.Error {
 
 // GenerationStatus describes the store's generation.
 type GenerationStatus struct {
-	// ID is empty between a loss and the start of the next generation.
+	// ID is empty between a loss and the start of the next generation, and until a restart of the store is verified.
 	ID     string `json:"id"`
 	IsOpen bool   `json:"open"`
 	// Wait says why the generation is not open, and which command ends that.
 	Wait string `json:"wait,omitempty"`
 	// NeedsOperator means that no process knows every earlier node.
 	NeedsOperator bool `json:"needsOperator"`
-	// MissingNodes have not reported to a waiting generation. LostNodes do not answer. Neither are retired.
+	// MissingNodes have not reported after a loss or such a restart. LostNodes do not answer. Neither are retired.
 	MissingNodes []NodeIdentity `json:"missingNodes"`
 	LostNodes    []NodeIdentity `json:"lostNodes"`
 	// MinIssueTime is zero unless the generation refuses earlier access tokens.
@@ -119,15 +119,10 @@ func (g *Gateway) getGenerationStatus() GenerationStatus {
 	if status.IsOpen && record.MinIssueMillis != 0 {
 		status.MinIssueTime = time.UnixMilli(record.MinIssueMillis).UTC()
 	}
-	for _, node := range g.listMissingNodes() {
+	for _, node := range g.store.ListMissingNodes() {
 		status.MissingNodes = append(status.MissingNodes, newNodeIdentity(node))
 	}
 	return status
-}
-
-func (g *Gateway) listMissingNodes() []*registry.Node {
-	records, _ := g.store.ListWaitRecords()
-	return generation.ListMissingNodes(records, g.store.GetRecord().ID)
 }
 
 // OpenGeneration stores an operator's assertion that every node which has not reported, and does not answer, has ended
@@ -148,7 +143,7 @@ func (g *Gateway) OpenGeneration(done func(GenerationStatus, *protocol.Error)) {
 				return
 			}
 			// The next attempt repeats a write that fails.
-			lost := slices.DeleteFunc(g.listMissingNodes(), func(node *registry.Node) bool { return !g.isLost(node) })
+			lost := slices.DeleteFunc(g.store.ListMissingNodes(), func(node *registry.Node) bool { return !g.isLost(node) })
 			g.storeRetirements(lost, func([]NodeIdentity, *protocol.Error) {
 				g.store.AssertWholeRegistry(func(error) { g.loop.RunAfter(liveness.TickInterval, advance) })
 			})

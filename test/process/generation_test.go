@@ -3,6 +3,7 @@ package process
 import (
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -75,4 +76,20 @@ func TestIncompleteRecoveryWaitsForAnOperator(t *testing.T) {
 		t.Errorf("the command printed %q, expected an open generation", output)
 	}
 	expectLeave(t, ada, protocol.LeaveRosterLost)
+}
+
+// No process survives, so only the lost node could show that every disk was rolled back.
+func TestRestartOfEveryProcessWaitsForALostNode(t *testing.T) {
+	fixture := callFixture{startCluster(t, devcluster.Options{StoreCount: 1, GatewayCount: 2, SFUCount: 2}), t}
+	fixture.joinRoom("standup", "ada")
+	earlier, lost := queryAdmin[gateway.GenerationStatus](fixture, "generation"), fixture.GetProcesses(config.RoleSFU)[0]
+	devcluster.KillAll(fixture.Processes...)
+	restartProcesses(t, slices.DeleteFunc(slices.Clone(fixture.Processes), func(p *devcluster.Process) bool { return p == lost })...)
+	waitForReadinessText(t, fixture, lost.Address)
+	expectCommandFailure(t, "steadycall admin retire", fixture.getAdminArguments("rooms")...)
+	fixture.runAdmin("open-generation")
+	if later := queryAdmin[gateway.GenerationStatus](fixture, "generation"); later.ID != earlier.ID || !later.MinIssueTime.IsZero() {
+		t.Errorf("the generation is %+v, expected %+v", later, earlier)
+	}
+	fixture.joinRoom("standup", "bob")
 }

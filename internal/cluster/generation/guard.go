@@ -59,9 +59,11 @@ type Guard struct {
 	openRecord Record
 	openTime   eventloop.Time
 	// wait is nil unless the tracker's record is waiting.
-	wait       *wait
-	earlier    earlierRegistry
-	tombstones tombstoneView
+	wait *wait
+	// restartWait is nil unless the tracker is unverified.
+	restartWait *restartWait
+	earlier     earlierRegistry
+	tombstones  tombstoneView
 	// Each failure and reconnection is an interruption, in which the store may
 	// have lost data. checkedCount of them precede a read that has succeeded.
 	interruptionCount, checkedCount uint64
@@ -88,8 +90,8 @@ func (g *Guard) GetOpenRecord() Record { return g.openRecord }
 // IsOpen reports whether the open generation accounts for everything that the process knows.
 func (g *Guard) IsOpen() bool { return g.tracker.IsOpen() }
 
-// IsRecovering reports whether transactions fail with ErrPending because of a loss.
-func (g *Guard) IsRecovering() bool { return g.tracker.IsRecovering() }
+// IsRecovering reports whether transactions fail with ErrPending because of a loss, or of a restart that may hide one.
+func (g *Guard) IsRecovering() bool { return g.tracker.IsRecovering() || g.tracker.IsUnverified() }
 
 // GetStatus returns what the process knows, for another process's MergeStatus.
 func (g *Guard) GetStatus() wire.StoreStatus {
@@ -110,7 +112,7 @@ func (g *Guard) RaiseFloor(floor roster.Floor) { g.floor = g.floor.Merge(floor) 
 
 // ReportLoss takes a proof, from a transaction that has just ended, that the open generation lacks committed data.
 func (g *Guard) ReportLoss() {
-	if !g.IsRecovering() {
+	if !g.tracker.IsRecovering() {
 		g.tracker.MarkLost(g.tracker.GetWitness())
 		g.handleTrackerChange()
 	}
@@ -125,7 +127,8 @@ func (g *Guard) handleTrackerChange() {
 	case !record.IsWaiting:
 		g.openRecord = record
 	}
-	if !g.tracker.IsOpen() && !g.isProbing && !g.probeTimer.IsSet() {
+	g.updateRestartWait()
+	if (!g.tracker.IsOpen() || g.tracker.HasRestarted()) && !g.isProbing && !g.probeTimer.IsSet() {
 		g.probeTimer.SetAfter(0)
 	}
 }
@@ -239,7 +242,7 @@ func (g *Guard) Watch(prefix string, handle func(store.WatchEvent)) (cancel func
 	})
 }
 
-// probeStore reads the record, and replaces it if it is absent or does not account for a loss.
+// probeStore reads the record, and replaces it if it is absent or does not account for a loss or a restart.
 // It repeats until the generation is open.
 func (g *Guard) probeStore() {
 	if g.needsProbe = g.isProbing; g.isProbing {
@@ -250,6 +253,8 @@ func (g *Guard) probeStore() {
 		if err != nil {
 			g.finishProbe(err)
 		} else if next, isNeeded := g.tracker.PlanRecovery(observed, g.newID); isNeeded {
+			g.writeRecord(observed.Record, next)
+		} else if next, isNeeded := g.tracker.PlanVerification(observed); isNeeded {
 			g.writeRecord(observed.Record, next)
 		} else if observed.Record.ID == "" && g.tracker.GetWitness().ID == "" {
 			g.writeFirstRecord()
@@ -265,7 +270,7 @@ func (g *Guard) finishProbe(err error) {
 		g.probeTimer.SetAfter(roster.RetryInterval)
 	case g.needsProbe:
 		g.probeStore()
-	case !g.tracker.IsOpen():
+	case !g.tracker.IsOpen() || g.tracker.HasRestarted():
 		g.probeTimer.SetAfter(probeInterval)
 	}
 }

@@ -14,12 +14,20 @@ const maxNamedCount = 20
 // GetRecord returns the latest generation that the process has accepted, open or waiting, or the zero value.
 func (g *Guard) GetRecord() Record { return g.tracker.GetRecord() }
 
-// ListWaitRecords returns the registry of the waiting generation. isRead is false until the process has read it.
+// ListWaitRecords returns the registry of the present wait. isRead is false until the process has read it.
 func (g *Guard) ListWaitRecords() (records []*registry.Node, isRead bool) {
-	if g.wait == nil {
-		return nil, false
+	if poll := g.getRegistryPoll(); poll != nil {
+		return poll.records, poll.records != nil
 	}
-	return g.wait.records, g.wait.records != nil
+	return nil, false
+}
+
+// ListMissingNodes returns the nodes whose reports the process awaits.
+func (g *Guard) ListMissingNodes() []*registry.Node {
+	if poll := g.getRegistryPoll(); poll != nil {
+		return poll.listMissingNodes()
+	}
+	return nil
 }
 
 // DescribeWait tells an operator why joins wait and what ends that. It is empty unless IsRecovering.
@@ -28,6 +36,9 @@ func (g *Guard) DescribeWait() string {
 	switch {
 	case !g.IsRecovering():
 		return ""
+	case !g.tracker.IsRecovering():
+		return "The whole store has restarted. Joins wait until the nodes have shown that it was not rolled back." +
+			describeMissingNodes(g.ListMissingNodes())
 	case !isRead:
 		return "The store has lost data. Joins wait until it is reachable and every node has reported its rooms."
 	}
@@ -38,10 +49,7 @@ func (g *Guard) DescribeWait() string {
 func DescribeWait(record Record, records []*registry.Node) string {
 	text := fmt.Sprintf("The store may have lost data, and joins wait for generation %s.", record.ID)
 	missing := ListMissingNodes(records, record.ID)
-	if len(missing) > 0 {
-		text += fmt.Sprintf(" These nodes have not reported their rooms: %s."+
-			" Restart or reconnect each, or run `steadycall admin retire NODE` if it has ended permanently.", formatNodes(missing))
-	}
+	text += describeMissingNodes(missing)
 	if !record.HasRegistry {
 		text += " No process knows every earlier node." +
 			" Once each has reported or ended permanently, run `steadycall admin open-generation`."
@@ -49,6 +57,14 @@ func DescribeWait(record Record, records []*registry.Node) string {
 		text += " Every node has reported, so a gateway that reaches the store opens it."
 	}
 	return text
+}
+
+func describeMissingNodes(missing []*registry.Node) string {
+	if len(missing) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" These nodes have not reported their rooms: %s."+
+		" Restart or reconnect each, or run `steadycall admin retire NODE` if it has ended permanently.", formatNodes(missing))
 }
 
 func formatNodes(nodes []*registry.Node) string {

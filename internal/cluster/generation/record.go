@@ -29,8 +29,10 @@ type Record struct {
 	ID string `json:"id"`
 	// Ancestors are the generations that this one has replaced, the latest first.
 	Ancestors []string `json:"ancestors,omitempty"`
-	// StoreID is that of the store to which the record was written. A recovery that may have lost writes changes the store's.
+	// StoreID is that of the store at the generation's start, or at the latest verified restart.
 	StoreID uint64 `json:"storeId,string"`
+	// RestartRevision is the store's revision before the writes of an unverified restart, which must not hide a rollback.
+	RestartRevision int64 `json:"restartRevision,omitzero"`
 	// IsInitial means that the generation follows no known loss.
 	IsInitial bool `json:"initial,omitzero"`
 	IsWaiting bool `json:"waiting,omitzero"`
@@ -78,6 +80,9 @@ func (r *Record) addAncestors(ids []string) {
 	}
 }
 
+// markVerified accepts the restart after which the store has storeID.
+func (r *Record) markVerified(storeID uint64) { r.StoreID, r.RestartRevision = storeID, 0 }
+
 // Replaces reports whether the generation id precedes r.
 func (r Record) Replaces(id string) bool { return slices.Contains(r.Ancestors, id) }
 
@@ -97,9 +102,13 @@ func (r Record) NewReplacement(next Record) store.Transaction {
 		mark = schema.NewPut(schema.WaitingGenerationKey, next.ID)
 	}
 	return store.Transaction{
-		If:   []store.Condition{{Key: schema.GenerationKey, Value: string(r.entry.Value)}},
+		If:   []store.Condition{r.newUnchangedCondition()},
 		Then: []store.Operation{schema.NewPut(schema.GenerationKey, next), mark},
 	}
+}
+
+func (r Record) newUnchangedCondition() store.Condition {
+	return store.Condition{Key: schema.GenerationKey, Value: string(r.entry.Value)}
 }
 
 func (r Record) newWaitingCondition() store.Condition {

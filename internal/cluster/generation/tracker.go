@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 )
 
@@ -16,8 +17,8 @@ type Observation struct {
 
 // accountsFor reports whether the store has everything that witness had seen, or a generation that has replaced it.
 func (o Observation) accountsFor(witness wire.GenerationWitness) bool {
-	return o.Record.Replaces(witness.ID) ||
-		!witness.IsLost && witness.ID == o.Record.ID && o.Revision >= witness.Revision && o.StoreID == o.Record.StoreID
+	return o.Record.Replaces(witness.ID) || !witness.IsLost && witness.ID == o.Record.ID &&
+		cmp.Or(o.Record.RestartRevision, o.Revision) >= witness.Revision && store.IsSameStore(o.StoreID, o.Record.StoreID)
 }
 
 // Tracker is what one process knows of the generations. It has no clock and does no I/O. The zero value knows nothing.
@@ -26,7 +27,20 @@ type Tracker struct {
 	record Record
 	// witnesses has one element for each generation that a process has seen and that record does not replace.
 	witnesses []wire.GenerationWitness
+	// storeID is the latest of the store that has record. It differs from the record's until a restart is verified.
+	storeID uint64
+	// isVouched means that the latest read has accounted for a revision that some process had seen in a verified store.
+	isVouched bool
 }
+
+// GetStoreID returns the latest ID of the store that has the accepted record.
+func (t *Tracker) GetStoreID() uint64 { return t.storeID }
+
+// HasRestarted reports whether the accepted record predates the store's latest restart.
+func (t *Tracker) HasRestarted() bool { return t.storeID != t.record.StoreID }
+
+// IsUnverified reports whether the store has restarted, and the process knows no earlier revision that would reveal a rollback.
+func (t *Tracker) IsUnverified() bool { return t.HasRestarted() && !t.isVouched }
 
 // GetRecord returns the latest record that the process has accepted, or the zero value.
 func (t *Tracker) GetRecord() Record { return t.record }
@@ -43,11 +57,13 @@ func (t *Tracker) GetWitness() wire.GenerationWitness {
 }
 
 // IsOpen reports whether the store can be used.
-func (t *Tracker) IsOpen() bool { return t.IsCurrent() && !t.record.IsWaiting }
+func (t *Tracker) IsOpen() bool { return t.IsCurrent() && !t.record.IsWaiting && !t.IsUnverified() }
 
-// IsCurrent reports whether the accepted record, open or waiting, accounts for everything that the process knows.
+// IsCurrent reports whether the accepted record, open or waiting, accounts for everything that the process knows,
+// and a write would not hide a rollback.
 func (t *Tracker) IsCurrent() bool {
-	return t.record.ID != "" && len(t.witnesses) == 1 && !t.witnesses[0].IsLost
+	return t.record.ID != "" && len(t.witnesses) == 1 && !t.witnesses[0].IsLost &&
+		(!t.IsUnverified() || t.record.RestartRevision != 0)
 }
 
 // IsRecovering reports whether a loss is known, and no later generation is known to have opened.
@@ -83,6 +99,10 @@ func (t *Tracker) MarkLost(witness wire.GenerationWitness) {
 func (t *Tracker) HandleRead(expected []wire.GenerationWitness, observed Observation) {
 	record := observed.Record
 	seen := wire.GenerationWitness{ID: record.ID, OpenID: record.getOpenID(), Revision: observed.Revision}
+	if observed.StoreID != record.StoreID {
+		// Only the revisions of a verified store vouch for a restart.
+		seen.Revision = 0
+	}
 	for _, witness := range expected {
 		if !observed.accountsFor(witness) {
 			t.MarkLost(witness)
@@ -98,7 +118,10 @@ func (t *Tracker) HandleRead(expected []wire.GenerationWitness, observed Observa
 	}) {
 		return
 	}
-	t.record = record
+	t.record, t.storeID = record, observed.StoreID
+	t.isVouched = slices.ContainsFunc(expected, func(witness wire.GenerationWitness) bool {
+		return witness.ID == record.ID && witness.Revision > 0
+	})
 	t.witnesses = slices.DeleteFunc(t.witnesses, func(witness wire.GenerationWitness) bool { return witness.ID != record.ID })
 	t.MergeWitness(seen)
 }
@@ -109,8 +132,27 @@ func (t *Tracker) HandleWrite(expected wire.GenerationWitness, storeID uint64, r
 	if expected.ID != t.record.ID {
 		return
 	}
-	isLost := storeID != t.record.StoreID || revision < expected.Revision || hasAdvanced && revision == expected.Revision
+	isLost := !store.IsSameStore(storeID, t.record.StoreID) ||
+		revision < expected.Revision || hasAdvanced && revision == expected.Revision
+	if storeID != t.record.StoreID {
+		t.storeID, t.isVouched, revision = storeID, expected.Revision > 0, 0
+	}
 	t.MergeWitness(wire.GenerationWitness{ID: expected.ID, Revision: revision, IsLost: isLost})
+}
+
+// PlanVerification returns the record that must replace the observed one after a restart of the store.
+// HandleRead must just have taken observed.
+func (t *Tracker) PlanVerification(observed Observation) (next Record, isNeeded bool) {
+	next = observed.Record
+	if next.ID == "" || next.ID != t.record.ID || observed.StoreID == next.StoreID || observed.StoreID != t.storeID {
+		return Record{}, false
+	}
+	if t.isVouched {
+		next.markVerified(observed.StoreID)
+		return next, true
+	}
+	next.RestartRevision = observed.Revision
+	return next, observed.Record.RestartRevision == 0
 }
 
 // PlanRecovery returns the record that must replace the observed one, if that does not account for a loss.

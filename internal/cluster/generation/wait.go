@@ -2,7 +2,6 @@ package generation
 
 import (
 	"slices"
-	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/cluster/roster"
@@ -10,35 +9,21 @@ import (
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
-const (
-	// A gateway reads the registry of a waiting generation each minPollInterval, plus pollIntervalPerNode for each record.
-	// A node does so only to name the missing nodes, and so nodePollFactor times less often.
-	minPollInterval     = 50 * time.Millisecond
-	pollIntervalPerNode = time.Millisecond
-	nodePollFactor      = 20
-	// firstLogDelay exceeds a wait for which no node is missing. logInterval spaces the later messages.
-	firstLogDelay = 2 * time.Second
-	logInterval   = 30 * time.Second
-)
-
 // wait is one process's part in a waiting generation. The process first writes the tombstones and node records that it knows.
 // A node also writes its copies, and then its own record, which is its report. So a gateway
 // that finds every record reported or retired has also awaited every node that a reporter knew.
 type wait struct {
-	guard *Guard
-	id    string
+	registryPoll
 	// target writes only while this generation waits.
 	target                               roster.ReportTarget
-	startTime, logTime                   eventloop.Time
+	startTime                            eventloop.Time
 	hasWrittenRegistry, hasWrittenCopies bool
 	hasWrittenTombstones, hasReported    bool
-	// records is from the latest read of the registry.
-	records []*registry.Node
 }
 
 func (g *Guard) startWait(record Record) {
-	loop := g.config.Loop
-	w := &wait{guard: g, id: record.ID, startTime: loop.Now(), logTime: loop.Now().Add(firstLogDelay)}
+	w := &wait{startTime: g.config.Loop.Now()}
+	w.registryPoll = g.newRegistryPoll(record.ID, func() bool { return g.wait == w })
 	w.target = roster.ReportTarget{
 		Store: reportStore{g.GetUnguarded(), record.newWaitingCondition()}, StartRevision: record.StartRevision,
 	}
@@ -50,7 +35,8 @@ func (g *Guard) startWait(record Record) {
 		w.repeatUntilSuccess(w.writeRegistry, func() {
 			w.hasWrittenRegistry = true
 			w.reportIfWritten()
-			w.pollRegistry()
+			// The registry is complete only from the write of HasRegistry on.
+			w.pollRegistry(func() bool { return g.tracker.GetRecord().HasRegistry }, w.openGeneration)
 		})
 	})
 	if g.config.Reporter != nil {
@@ -75,7 +61,7 @@ func (g *Guard) finishWait(record Record) {
 
 // NeedsReport reports whether a node's copies may be the only ones, because it has yet to report them after a loss.
 func (g *Guard) NeedsReport() bool {
-	return g.IsRecovering() && (g.wait == nil || !g.wait.hasReported || !g.tracker.IsCurrent())
+	return g.tracker.IsRecovering() && (g.wait == nil || !g.wait.hasReported || !g.tracker.IsCurrent())
 }
 
 // HandleRetirement lets a waiting generation know of a retirement that Config.ListRecords now shows.
@@ -83,20 +69,6 @@ func (g *Guard) HandleRetirement() {
 	if w := g.wait; w != nil && w.hasWrittenTombstones {
 		w.repeatUntilSuccess(w.writeRegistry, func() {})
 	}
-}
-
-// repeatUntilSuccess abandons attempt, and does not call done, once the wait has ended.
-func (w *wait) repeatUntilSuccess(attempt func(done func(error)), done func()) {
-	if w.guard.wait != w {
-		return
-	}
-	attempt(func(err error) {
-		if err != nil {
-			w.guard.config.Loop.RunAfter(roster.RetryInterval, func() { w.repeatUntilSuccess(attempt, done) })
-		} else if w.guard.wait == w {
-			done()
-		}
-	})
 }
 
 func (w *wait) writeRegistry(done func(error)) {
@@ -122,49 +94,6 @@ func (w *wait) reportIfWritten() {
 		w.repeatUntilSuccess(
 			func(done func(error)) { w.guard.config.Reporter.WriteReport(w.target, w.id, done) },
 			func() { w.hasReported = true })
-	}
-}
-
-func (w *wait) pollRegistry() {
-	g := w.guard
-	// The registry is complete only from the write of HasRegistry on.
-	hasRegistry := g.tracker.GetRecord().HasRegistry
-	if g.wait != w {
-		return
-	}
-	registry.ReadRecords(w.target, func(records []*registry.Node, err error) {
-		if g.wait != w {
-			return
-		}
-		if err == nil {
-			w.records = records
-		}
-		w.logIfDue()
-		interval := minPollInterval + time.Duration(len(w.records))*pollIntervalPerNode
-		switch {
-		case g.config.Reporter != nil:
-			g.config.Loop.RunAfter(nodePollFactor*interval, w.pollRegistry)
-		case err == nil && hasRegistry && len(w.listMissingNodes()) == 0:
-			w.openGeneration(func(error) { g.config.Loop.RunAfter(interval, w.pollRegistry) })
-		default:
-			g.config.Loop.RunAfter(interval, w.pollRegistry)
-		}
-	})
-}
-
-func (w *wait) listMissingNodes() []*registry.Node { return ListMissingNodes(w.records, w.id) }
-
-// ListMissingNodes returns the records that the generation id awaits.
-func ListMissingNodes(records []*registry.Node, id string) []*registry.Node {
-	return slices.DeleteFunc(slices.Clone(records), func(node *registry.Node) bool {
-		return node.State == registry.StateRetired || node.Generation == id
-	})
-}
-
-func (w *wait) logIfDue() {
-	if g := w.guard; g.config.Loop.Now() >= w.logTime {
-		w.logTime = g.config.Loop.Now().Add(logInterval)
-		g.config.Logger.Error(g.DescribeWait())
 	}
 }
 

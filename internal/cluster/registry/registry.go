@@ -37,7 +37,7 @@ type Node struct {
 	State       State           `json:"state,omitzero"`
 	// HasRingKey means that the record has a copy under its ring key. An older program writes none.
 	HasRingKey bool `json:"ringKey"`
-	// Generation is the latest waiting one to which the process has reported its copies of rooms.
+	// Generation is the latest waiting one to which the process has reported its copies of rooms, or a restart of the store.
 	Generation string `json:"generation,omitempty"`
 	// version holds while the key that the record was read from is unchanged.
 	version store.Condition

@@ -73,7 +73,7 @@ type Entry struct {
 // Result is the outcome of a Transaction.
 type Result struct {
 	HasSucceeded bool
-	// StoreID changes when the store starts empty, or recovers without proof that it has every write.
+	// StoreID changes whenever the whole store starts. See IsSameStore.
 	StoreID uint64
 	// Revision is the store's revision after the transaction, and so that of each key it wrote.
 	Revision int64

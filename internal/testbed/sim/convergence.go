@@ -6,9 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/curvato/steadycall/internal/cluster/generation"
-	"github.com/curvato/steadycall/internal/cluster/schema"
-	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/sfu/control"
 	"github.com/curvato/steadycall/internal/testbed/checker"
@@ -54,8 +51,10 @@ func RunToConvergence(ctx context.Context, plan *scenario.Plan, options Options)
 
 // checkGeneration fails if the generation still waits, or if one has started although the store has lost nothing.
 func (s *simulation) checkGeneration() error {
-	result := s.store.database.Apply(store.Transaction{Then: []store.Operation{{Kind: store.Get, Key: schema.GenerationKey}}})
-	record, err := generation.DecodeRecord(result.Entries[0])
+	record, err := s.store.readGeneration()
+	if s.store.isUnverified() {
+		return fmt.Errorf("generation %s still has RestartRevision %d", record.ID, record.RestartRevision)
+	}
 	if err == nil && (record.IsWaiting || !record.IsInitial && !s.store.hasLostData) {
 		err = fmt.Errorf("generation %s has IsWaiting %t and the ancestors %q, with hasLostData %t", record.ID, record.IsWaiting, record.Ancestors, s.store.hasLostData)
 	}

@@ -27,7 +27,7 @@ func (s *simulation) startOperator(injector *harness.FaultInjector) {
 	isHidden := func(node *process) bool { return node.instance != nil && node.fault != "" && !hasEnded(node) }
 	s.scheduler.RunEvery(operatorInterval, func() {
 		index := slices.IndexFunc(s.gateways, func(gateway *process) bool { return gateway.instance != nil && gateway.fault == "" })
-		if !s.store.hasLostData || index < 0 {
+		if !s.store.hasLostData && !s.store.isUnverified() || index < 0 {
 			return
 		}
 		instance := s.gateways[index].instance

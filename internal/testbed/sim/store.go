@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/generation"
+	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/store/etcdstore"
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
@@ -45,6 +47,8 @@ type storeCluster struct {
 	hasLostData   bool
 	// lossRevision is the revision with which the store continued after its latest loss.
 	lossRevision int64
+	// restartCount counts the faults that have left the store to recover from its disks.
+	restartCount uint32
 	// electionTime is when the members that miss a leader elect one, or Never.
 	electionTime eventloop.Time
 }
@@ -92,6 +96,22 @@ func (c *storeCluster) handleFault(member *process) {
 		c.database.Restore(best.staleDisk)
 		c.hasLostData, c.lossRevision = true, c.database.GetRevision()
 	}
+	learners := slices.DeleteFunc(slices.Clone(c.states), func(state memberState) bool { return !state.isLearner })
+	if len(c.states)-len(learners) <= len(c.states)/2 {
+		c.restartCount++
+		c.database.ID = store.NewRestartID(0, c.restartCount)
+	}
+}
+
+func (c *storeCluster) readGeneration() (generation.Record, error) {
+	result := c.database.Apply(store.Transaction{Then: []store.Operation{{Kind: store.Get, Key: schema.GenerationKey}}})
+	return generation.DecodeRecord(result.Entries[0])
+}
+
+// isUnverified reports whether processes wait for the nodes' reports after a restart.
+func (c *storeCluster) isUnverified() bool {
+	record, err := c.readGeneration()
+	return err == nil && record.RestartRevision != 0
 }
 
 func (c *storeCluster) isVoting(member *process) bool {

@@ -1,0 +1,129 @@
+package control_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/cluster/store/memstore"
+	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// restartStore restarts the whole store from image. The processes in restarted end before that, and start after it.
+func restartStore(c *cluster, image *memstore.Database, restarted ...*process) {
+	for _, p := range restarted {
+		p.Kill()
+	}
+	c.IsStoreDown = true
+	c.Loop.RunFor(time.Second)
+	image = image.Clone()
+	image.ID = store.NewRestartID(c.Database.ID, uint32(c.Database.GetRevision()))
+	c.Database.Restore(image)
+	c.IsStoreDown = false
+	for _, p := range restarted {
+		p.Restart()
+	}
+}
+
+// checkRequestsWait fails unless the newcomers have not joined, and each gateway refuses a read with the address of missing.
+func checkRequestsWait(t *testing.T, c *cluster, missing *process, newcomers ...*client) {
+	t.Helper()
+	for _, gateway := range c.Gateways {
+		committed, err := readThroughGateway(c, gateway)
+		if err == nil || err.Code != protocol.ErrorUnavailable || !strings.Contains(err.Message, missing.Address) {
+			t.Fatalf("%s read version %d with error %v, expected unavailable naming %s", gateway.Address, committed.Version, err, missing.Address)
+		}
+	}
+	for _, newcomer := range newcomers {
+		if newcomer.MemberID != 0 {
+			t.Fatalf("%s is member %d, expected its join to wait", newcomer.Claims.Identity, newcomer.MemberID)
+		}
+	}
+}
+
+func TestRollbackIsNotServedWhileItsOnlyWitnessesAreUnreachable(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		name      string
+		isRefusal bool
+		// addedNodeCount nodes register after the rollback, and so raise the revision above that of the witnesses.
+		addedNodeCount int
+	}{{name: "silent"}, {name: "refusing", isRefusal: true}, {name: "later writes", addedNodeCount: 8}} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			h := startHeldRoom(t)
+			image := h.Database.Clone()
+			h.clients = append(h.clients, h.NewClient(room).Start())
+			h.WaitUntilProtected(2*time.Second, room, 4)
+			expected, earlier, lostRevision := h.ReadRoster(room).Changes, h.ReadGeneration(), h.Database.GetRevision()
+			h.setHoldersReachable(false, test.isRefusal)
+			restartStore(h.cluster, image, h.others...)
+			for range test.addedNodeCount {
+				h.others = append(h.others, h.AddNode())
+			}
+			h.setHoldersReachable(false, test.isRefusal)
+			newcomer, unrelated := h.NewClient(room).Start(), h.NewClient("unrelated").Start()
+			h.Loop.RunFor(50 * time.Second)
+			checkRequestsWait(t, h.cluster, h.holders[0], newcomer, unrelated)
+			if revision := h.Database.GetRevision(); test.addedNodeCount > 0 && revision <= lostRevision {
+				t.Fatalf("the store has revision %d, expected more than the lost %d", revision, lostRevision)
+			}
+
+			h.setHoldersReachable(true, false)
+			h.WaitUntil(5*time.Second, "the newcomer is member 5", func() bool { return newcomer.MemberID == 5 })
+			if actual := h.ReadRoster(room).Changes; !slices.Equal(actual[:4], expected) || !h.ReadGeneration().Replaces(earlier.ID) {
+				t.Fatalf("log is %+v in %+v, expected it to start with %+v in a new generation", actual, h.ReadGeneration(), expected)
+			}
+			h.Loop.RunFor(5 * time.Second)
+			checkRoomWorks(t, h.cluster, append(h.clients, newcomer))
+			checkSessionCount(t, h.clients, 1)
+		})
+	}
+}
+
+func TestStoreRestartWithoutALossKeepsItsGenerationAndTokens(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		name                                    string
+		restartsAll, losesNode, keepsOneGateway bool
+	}{
+		{name: "only the store"},
+		{name: "with a lost node", losesNode: true},
+		{name: "every process", restartsAll: true},
+		{name: "every process but one gateway, with a lost node", restartsAll: true, losesNode: true, keepsOneGateway: true},
+		{name: "every process, with a lost node", restartsAll: true, losesNode: true},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			c := controltest.New(t, controltest.Options{})
+			clients, newcomer := c.StartRoom(room, 2), c.NewClient("other")
+			c.Loop.RunFor(2 * time.Second)
+			earlier, lost := c.ReadGeneration(), c.Nodes[0]
+			var restarted []*process
+			if test.restartsAll {
+				restarted = slices.DeleteFunc(slices.Concat(c.Nodes, c.Gateways), func(p *process) bool {
+					return test.losesNode && p == lost || test.keepsOneGateway && p == c.Gateways[0]
+				})
+			}
+			if test.losesNode {
+				lost.Kill()
+			}
+			restartStore(c, c.Database, restarted...)
+			newcomer.Start()
+			if test.restartsAll && test.losesNode && !test.keepsOneGateway {
+				c.Loop.RunFor(20 * time.Second)
+				checkRequestsWait(t, c, lost, newcomer)
+				c.RetireNodes(lost)
+			}
+			t.Logf("the join took %s", c.WaitUntil(time.Second, "the newcomer joins", newcomer.IsConfirmed))
+			c.Loop.RunFor(5 * time.Second)
+			checkRoomWorks(t, c, clients)
+			if actual := c.ReadGeneration(); actual.ID != earlier.ID || actual.MinIssueMillis != 0 || actual.StoreID != c.Database.ID {
+				t.Fatalf("the generation is %+v, expected %+v with StoreID %d", actual, earlier, c.Database.ID)
+			}
+		})
+	}
+}
