@@ -33,7 +33,7 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: The store has lost data, and all joins wait. `steadycall admin generation` names the missing nodes.
+          summary: The store may have lost data, and all joins wait. `steadycall admin generation` names the missing nodes.
       - alert: SteadycallStoreUnreachable
         expr: steadycall_store_reachable == 0 and on () max(steadycall_store_reachable) == 1
         for: 2m

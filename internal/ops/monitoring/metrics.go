@@ -62,7 +62,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		return
 	}
 	writer.writeFlag("store_reachable", "Whether a store member with a quorum answers.", status.IsStoreReachable)
-	writer.writeFlag("generation_waiting", "Whether joins wait for the nodes' reports after a loss of the store.", status.getGenerationWait() != "")
+	writer.writeFlag("generation_waiting", "Whether joins wait for the nodes' reports after a loss or restart of the store.", status.getGenerationWait() != "")
 	if status.Gateway != nil {
 		writer.writeGateway(status.Gateway)
 		return
