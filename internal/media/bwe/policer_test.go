@@ -10,11 +10,11 @@ import (
 
 func TestCollapseBehindPolicerIsFollowedWithinThreeRoundTrips(t *testing.T) {
 	link := scenario.Link{Rate: newSteps(30*bwe.Mbps, 500*bwe.Kbps), Policer: 50 * time.Millisecond, Loss: 0.02}
-	newPredictivePath(link, 2*bwe.Mbps).expectEstimate(t, collapseAt+6*oneWayDelay, 500*bwe.Kbps, 0.6, 1.3)
+	newPath(link, 2*bwe.Mbps).expectEstimate(t, collapseAt+6*oneWayDelay, 500*bwe.Kbps, 0.6, 1.3)
 }
 
 func TestEstimateRecoversPromptlyFromSpellOfHeavyLoss(t *testing.T) {
-	p := newPredictivePath(scenario.Link{Rate: newSteps(2 * bwe.Mbps)}, 5*bwe.Mbps)
+	p := newPath(scenario.Link{Rate: newSteps(2 * bwe.Mbps)}, 5*bwe.Mbps)
 	p.minBitrate = 600 * bwe.Kbps
 	p.loop.RunFor(collapseAt)
 	p.extraLoss = 0.6
@@ -25,7 +25,7 @@ func TestEstimateRecoversPromptlyFromSpellOfHeavyLoss(t *testing.T) {
 
 func TestHeavyRandomLossIsNotAPolicer(t *testing.T) {
 	for _, loss := range []float64{0.3, 0.45, 0.6} {
-		p := newPredictivePath(scenario.Link{Rate: newSteps(2 * bwe.Mbps)}, bwe.Mbps)
+		p := newPath(scenario.Link{Rate: newSteps(2 * bwe.Mbps)}, bwe.Mbps)
 		p.loop.RunFor(collapseAt)
 		p.extraLoss = loss
 		for elapsed := 3 * time.Second; elapsed <= 10*time.Second; elapsed += time.Second {
@@ -36,7 +36,7 @@ func TestHeavyRandomLossIsNotAPolicer(t *testing.T) {
 
 func TestPolicerIsFollowedAfterHeavyRandomLoss(t *testing.T) {
 	link := scenario.Link{Rate: newSteps(30*bwe.Mbps, 30*bwe.Mbps, 400*bwe.Kbps), Policer: 50 * time.Millisecond}
-	p := newPredictivePath(link, 2*bwe.Mbps)
+	p := newPath(link, 2*bwe.Mbps)
 	p.loop.RunFor(collapseAt)
 	p.extraLoss = 0.4
 	p.loop.RunFor(collapseAt)

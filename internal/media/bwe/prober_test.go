@@ -8,7 +8,7 @@ import (
 )
 
 func TestTrainsAreShortWhileTheCapacityIsSteady(t *testing.T) {
-	p := prober{shortensTrains: true}
+	p := prober{}
 	now := eventloop.Time(time.Hour)
 	for index, step := range []struct {
 		capacity Bitrate

@@ -44,7 +44,7 @@ type deadlineState struct {
 // chooseFallback returns the fallback stream to serve next, or nil. It consumes the repairBytes of pruneRepairs.
 func (d *downlink) chooseFallback(now eventloop.Time) (best *tile) {
 	// A batch leaves at once, so its order does not matter.
-	isBatched := d.batch.isEnabled && d.GetBacklog(now) <= deadlineBurstTime
+	isBatched := d.batch.isEnabled && d.GetBacklog(now) <= burstTime
 	if len(d.repair.video) == 0 && (d.receiver.view.queuedBytes == 0 || isBatched) {
 		return nil
 	}

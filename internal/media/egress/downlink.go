@@ -17,8 +17,8 @@ const (
 	// feedbackTimeout releases the window of a receiver that stopped reporting, one window each time.
 	feedbackTimeout = time.Second
 	pacerResolution = time.Millisecond
-	// burstTime is how much may leave at once. Whole frames are cheaper to send, and add that much queue.
-	burstTime = 15 * time.Millisecond
+	// A probe starts only behind at most maxProbeBacklog in the pacer.
+	maxProbeBacklog = 30 * time.Millisecond
 	// A silent receiver gets at most a round trip and windowTime of its estimate.
 	windowTime = 450 * time.Millisecond
 	minWindow  = 16_000
@@ -94,7 +94,7 @@ func (d *downlink) handleFeedback(body []byte) {
 func (d *downlink) handleTick(now eventloop.Time) {
 	d.UpdateEstimate()
 	d.updateBatching()
-	if d.IsSilent(now) || !d.SendsByDeadline {
+	if d.IsSilent(now) {
 		d.History.ExpireBefore(now.Add(-feedbackTimeout - d.Estimator.GetMinRTT()))
 	}
 	d.pollProbe(now)
@@ -104,7 +104,7 @@ func (d *downlink) handleTick(now eventloop.Time) {
 func (d *downlink) pollProbe(now eventloop.Time) {
 	r := d.receiver
 	if r.IsConnected && !r.engine.HasNoInput(now) && d.Probe.ID == 0 && len(r.view.slots) > 0 && d.Estimate < r.engine.ReceiverLimit &&
-		(d.Pacer.GetBacklog(now) <= 2*burstTime || d.isStarved()) && now >= d.upgradeTime.Add(-takeoverUpgradeDelay/2) && d.HasHeadroom(now, min(d.Estimate.GetBytes(60*time.Millisecond), 10_000), transmit.AudioReserve) {
+		(d.Pacer.GetBacklog(now) <= maxProbeBacklog || d.isStarved()) && now >= d.upgradeTime.Add(-takeoverUpgradeDelay/2) && d.HasHeadroom(now, min(d.Estimate.GetBytes(60*time.Millisecond), 10_000), transmit.AudioReserve) {
 		if probe, isDue := d.Estimator.PollProbe(now, d.getProbeDemand()); isDue {
 			d.Probe = transmit.ActiveProbe{Probe: probe}
 		}
@@ -113,9 +113,5 @@ func (d *downlink) pollProbe(now eventloop.Time) {
 
 // getQueueTime returns how long a new frame would wait behind those already accepted.
 func (d *downlink) getQueueTime(now eventloop.Time) time.Duration {
-	queuedTime := d.Estimate.GetDuration(d.receiver.view.queuedBytes)
-	if d.SendsByDeadline {
-		return d.GetBacklog(now) + queuedTime
-	}
-	return d.Estimator.GetStandingQueue() + d.Pacer.GetBacklog(now) + queuedTime
+	return d.GetBacklog(now) + d.Estimate.GetDuration(d.receiver.view.queuedBytes)
 }

@@ -86,7 +86,7 @@ func (t *tile) extendCover(now eventloop.Time) { t.coverUntil = max(t.coverUntil
 
 // updateFallbacks gives a fallback stream to each camera tile whose sharp stream may stop, and takes it from the others.
 func (v *view) updateFallbacks(now eventloop.Time) {
-	if !v.receiver.downlink.SendsByDeadline && len(v.fallbacks) == 0 {
+	if !v.acceptsFallback && len(v.fallbacks) == 0 {
 		return
 	}
 	link := &v.receiver.downlink
@@ -101,7 +101,7 @@ func (v *view) updateFallbacks(now eventloop.Time) {
 			t.extendCover(now)
 		}
 		switch {
-		case !v.receiver.downlink.SendsByDeadline || t.slot == nil || t.track.IsScreen() || now >= t.coverUntil:
+		case !v.acceptsFallback || t.slot == nil || t.track.IsScreen() || now >= t.coverUntil:
 			v.removeFallback(t)
 		case t.fallback == nil:
 			v.addFallback(t, v.findFreeFallbackSlot())

@@ -57,7 +57,7 @@ func (r *Receiver) GetLink() *transmit.Link { return &r.downlink.Link }
 // SetSubscription replaces the tiles that the member shows.
 func (r *Receiver) SetSubscription(subscription protocol.Subscription) {
 	if r.Config.Rights.CanSubscribe {
-		r.downlink.SendsByDeadline = r.Config.Capabilities.HasFallback && subscription.AcceptsFallback
+		r.view.acceptsFallback = r.Config.Capabilities.HasFallback && subscription.AcceptsFallback
 		r.view.acceptsParity = r.Config.Capabilities.HasBeacon && subscription.AcceptsParity
 		r.view.setTiles(subscription.Tiles)
 	}

@@ -93,15 +93,17 @@ func (d *downlink) planDuplicate(now eventloop.Time, transportSequence uint16) {
 		return
 	}
 	t, slack, limit := d.getTile(record), d.GetSlack(now, f.CaptureTime), maxRisk
-	// A screen has time for several repairs, and duplicates would add to its backlog.
-	if t.track.IsScreen() {
+	isAmple := d.Estimate >= d.Demand.Scale(ampleEstimateFactor)
+	// A screen has time for several repairs. Without an ample estimate, duplicates of every base packet of a sharp
+	// stream would delay its frames more than losses do.
+	if t.track.IsScreen() || !t.isFallback() && !isAmple && !record.IsRetransmitted() {
 		return
 	}
 	if t.isFallback() {
 		// One late frame leaves no visible gap, so the deadline that matters is that of the next.
 		slack += fallbackInterval
 	}
-	if (t.isCovered() || t.isFallback() && t.parent.layer >= 0) && d.Estimate < d.Demand.Scale(ampleEstimateFactor) {
+	if (t.isCovered() || t.isFallback() && t.parent.layer >= 0) && !isAmple {
 		limit = maxCoveredRisk
 	}
 	if record.IsRetransmitted() && !t.isCovered() {
@@ -127,14 +129,7 @@ func (d *downlink) hasRoomForDuplicate(now eventloop.Time) bool {
 
 // sendProbePacket fills a train with duplicates, and with padding if there are none.
 func (d *downlink) sendProbePacket(now eventloop.Time) {
-	var sequence uint16
-	var f *frames.Frame
-	if d.SendsByDeadline {
-		sequence, f = d.findRedundancy(now, 0)
-	} else {
-		sequence, f = d.findPacedRedundancy(now, 0, false)
-	}
-	if f != nil {
+	if sequence, f := d.findRedundancy(now, 0); f != nil {
 		d.sendCopy(now, sequence, f)
 	} else {
 		d.SendPadding(now, &d.receiver.view.slots[0].VideoStream)

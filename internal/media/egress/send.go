@@ -22,8 +22,8 @@ const (
 	// A collapse multiplies the delay of the queue that it finds. So a lossy link, which gets no batches anyway,
 	// is sent sharp packets only behind maxLossyQueue.
 	maxLossyQueue = 9 * time.Millisecond
-	// deadlineBurstTime replaces burstTime.
-	deadlineBurstTime = 12 * time.Millisecond
+	// burstTime is how much may leave at once. Whole frames are cheaper to send, and add that much queue.
+	burstTime = 12 * time.Millisecond
 	// fallbackReserve is the limiter's bytes that sharp streams leave to the fallback streams.
 	fallbackReserve = 1200
 )
@@ -34,10 +34,6 @@ const maxTakeoverDelay = 4500 * time.Millisecond
 // SendPackets sends what is due of the fallback streams, then their parity, and then of the sharp ones.
 // Audio does not pass through it and is never delayed.
 func (d *downlink) sendPackets() {
-	if !d.SendsByDeadline {
-		d.sendPacedPackets()
-		return
-	}
 	now := d.receiver.engine.Loop.Now()
 	if !d.receiver.IsConnected {
 		return
@@ -131,12 +127,10 @@ func (d *downlink) getSendTime(now eventloop.Time, isFallback bool) eventloop.Ti
 		return now.Add(queueDelay - limit)
 	case d.Probe.ID != 0:
 		return now.Add(d.Probe.Pacer.GetBacklog(now) - 2*pacerResolution)
-	case !d.SendsByDeadline:
-		return now.Add(d.Pacer.GetBacklog(now) - burstTime)
 	case d.IsLossy() && !d.batch.isEnabled:
-		return now.Add(max(d.Pacer.GetBacklog(now)-deadlineBurstTime, queueDelay-maxLossyQueue))
+		return now.Add(max(d.Pacer.GetBacklog(now)-burstTime, queueDelay-maxLossyQueue))
 	default:
-		return now.Add(max(d.Pacer.GetBacklog(now)-deadlineBurstTime, queueDelay-bwe.TargetPredictedDelay))
+		return now.Add(max(d.Pacer.GetBacklog(now)-burstTime, queueDelay-bwe.TargetPredictedDelay))
 	}
 }
 
@@ -145,8 +139,6 @@ func (d *downlink) getRequiredHeadroom(isFallback bool) int {
 	switch {
 	case d.isStarved() && d.Probe.ID != 0:
 		return transmit.MaxPacketSize + transmit.ControlReserve
-	case !d.SendsByDeadline:
-		return transmit.MaxPacketSize + transmit.AudioReserve
 	case d.isStarved():
 		return transmit.AudioReserve + probeRoom
 	case isFallback:
@@ -159,7 +151,7 @@ func (d *downlink) getRequiredHeadroom(isFallback bool) int {
 // isStarved reports whether audio and control traffic take most of the estimate. Only a probe can raise it then,
 // so a probe comes before video.
 func (d *downlink) isStarved() bool {
-	return d.SendsByDeadline && d.Estimate < starvedEstimate || d.VideoCost == 0
+	return d.Estimate < starvedEstimate || d.VideoCost == 0
 }
 
 // mayHaveNewOwner reports whether the client has stopped sending just after a standby or the cluster fell silent.

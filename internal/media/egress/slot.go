@@ -39,7 +39,7 @@ type videoSlot struct {
 // beginFrame numbers the next frame of the slot's tile.
 func (s *videoSlot) beginFrame(now eventloop.Time, f *frames.Frame) {
 	r := s.tile.receiver
-	canMerge := r.downlink.SendsByDeadline && !s.tile.track.IsScreen()
+	canMerge := r.view.acceptsFallback && !s.tile.track.IsScreen()
 	if canMerge && f.Temporal == 0 {
 		s.tile.bindTimeline(now, f)
 	}
@@ -80,7 +80,7 @@ func (s *videoSlot) handleKeyframeDelivery(generation uint16) {
 // getPlayoutDelay returns the jitter buffer delay that hides repair on the
 // sender's link and the receiver's. Clean links need none.
 func (t *tile) getPlayoutDelay() time.Duration {
-	if t.receiver.downlink.SendsByDeadline && !t.track.IsScreen() {
+	if t.view.acceptsFallback && !t.track.IsScreen() {
 		return t.getSharp().getCoveredPlayoutDelay()
 	}
 	var delay time.Duration
@@ -114,7 +114,7 @@ func (d *downlink) sendMedia(now eventloop.Time, t *tile, f *frames.Frame) {
 		slot.pendingBaseCount++
 	}
 	sequence := d.SendVideo(now, &slot.VideoStream, f, cut, t.packetIndex, d.batch.isEnabled)
-	if d.SendsByDeadline && d.IsLossy() {
+	if d.IsLossy() {
 		d.planParity(now, sequence)
 		d.planDuplicate(now, sequence)
 	}

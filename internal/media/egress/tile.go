@@ -24,9 +24,7 @@ var maxQueueTimes = [allocator.TemporalCount]time.Duration{700 * time.Millisecon
 
 const (
 	// shedTime of queue refuses the top temporal layer, and twice that the middle one.
-	shedTime = 80 * time.Millisecond
-	// deadlineShedTime replaces shedTime on a downlink that sends by deadline.
-	deadlineShedTime = 120 * time.Millisecond
+	shedTime = 120 * time.Millisecond
 	// Under starvedEstimate, upper temporal layers leave room for a probe too.
 	starvedEstimate = 250 * bwe.Kbps
 	// maxReplayTime is the link time that a cached chain may take; beyond it a new
@@ -316,7 +314,7 @@ func (t *tile) offerFrame(now eventloop.Time, f *frames.Frame) {
 		return
 	case f.Temporal > 0 && t.receiver.downlink.Estimate < starvedEstimate && !t.receiver.downlink.HasHeadroom(now, probeRoom, transmit.AudioReserve):
 		return
-	case f.Temporal > 0 && !t.track.IsScreen() && t.receiver.downlink.getQueueTime(now)*time.Duration(f.Temporal) > 2*t.view.getShedTime():
+	case f.Temporal > 0 && !t.track.IsScreen() && t.receiver.downlink.getQueueTime(now)*time.Duration(f.Temporal) > 2*shedTime:
 		return
 	}
 	t.enqueueFrame(now, f)
@@ -435,13 +433,6 @@ func (t *tile) advancePacket(now eventloop.Time, f *frames.Frame) {
 		}
 		t.dropFrames(1)
 	}
-}
-
-func (v *view) getShedTime() time.Duration {
-	if v.receiver.downlink.SendsByDeadline {
-		return deadlineShedTime
-	}
-	return shedTime
 }
 
 // A receiver that saves packets replays a cached chain of at most sheddingChainLength frames, since a

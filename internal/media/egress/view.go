@@ -36,8 +36,9 @@ type view struct {
 	slots, sharpSlots []*videoSlot
 	// fallbacks holds the fallback streams of the tiles, and streams both lists.
 	fallbacks, streams []*tile
-	// acceptsParity means that the client restores fallback frames from parity packets.
-	acceptsParity bool
+	// acceptsFallback means that the client merges a tile's two streams, and acceptsParity that it restores fallback
+	// frames from parity packets.
+	acceptsFallback, acceptsParity bool
 	// unsteadyUntil is when the downlink's latest loss or queue stops counting.
 	unsteadyUntil eventloop.Time
 	// states is what the client was last told, and nil until the first report.

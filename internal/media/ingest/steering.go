@@ -185,7 +185,6 @@ func (s *steering) isUpdateDue(now eventloop.Time) bool {
 }
 
 func (s *steering) updateEstimate(now eventloop.Time) {
-	s.estimator.SetPredictive(s.uplink.client.Config.Capabilities.HasFallback)
 	s.estimator.HandleFeedback(now, s.results)
 	s.results, s.updateTime = s.results[:0], now
 	s.isActive = s.isActive || s.recentLossCount > activatingLossCount || s.getQueueDelay() > activatingQueueDelay

@@ -19,14 +19,9 @@ const (
 // UpdateEstimate applies the stall budget and the egress limit to the estimator's output.
 func (l *Link) UpdateEstimate() {
 	now := l.client.Worker.Loop.Now()
-	if l.SendsByDeadline {
-		l.StallBudget.refillCredit(now)
-		l.Estimate = min(l.Estimator.GetReliableEstimate(), l.StallBudget.GetRateLimit(), l.client.Worker.ReceiverLimit)
-		l.reportedEstimate = min(l.Estimate, l.Estimator.GetEstimateBound())
-	} else {
-		l.Estimate = min(l.Estimator.GetEstimate(), l.client.Worker.ReceiverLimit)
-		l.reportedEstimate = l.Estimate
-	}
+	l.StallBudget.refillCredit(now)
+	l.Estimate = min(l.Estimator.GetReliableEstimate(), l.StallBudget.GetRateLimit(), l.client.Worker.ReceiverLimit)
+	l.reportedEstimate = min(l.Estimate, l.Estimator.GetEstimateBound())
 	// A takeover can overflow the egress before the limit falls, and so push the estimate below it.
 	if l.IsCapped() || l.initialEstimate > l.client.Worker.ReceiverLimit && now.Sub(l.client.TakeoverTime) < connection.SnapshotTime {
 		l.cappedTime = now

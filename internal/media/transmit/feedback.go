@@ -2,7 +2,6 @@ package transmit
 
 import (
 	"github.com/curvato/steadycall/internal/media/bwe"
-	"github.com/curvato/steadycall/internal/media/pacer"
 	"github.com/curvato/steadycall/internal/media/twcc"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
@@ -15,20 +14,11 @@ func (l *Link) HandleFeedback(now eventloop.Time, body []byte) (results []bwe.Pa
 		return nil, false
 	}
 	l.feedbackTime, l.client.Presence.UnacknowledgedTicks = now, 0
-	l.Estimator.SetPredictive(l.SendsByDeadline)
-	l.Estimator.SetPendingBytes(l.History.GetBytesInFlight())
-	previousDrainTime := l.Estimator.GetDrainTime()
 	l.Estimator.DiscardInvalidBaseline(now, results)
 	l.Estimator.HandleFeedback(now, results)
 	l.Estimator.CorrectPrediction(now, l.History.GetPacketInFlight)
 	l.UpdateEstimate()
-	switch drainTime := l.Estimator.GetDrainTime(); {
-	case !l.SendsByDeadline:
-		if drainTime == now && previousDrainTime > now {
-			l.Pacer = pacer.Pacer{}
-		}
-		l.Pacer.HoldUntil(drainTime)
-	case drainTime > now:
+	if l.Estimator.GetDrainTime() > now {
 		l.Probe.ID = 0
 	}
 	l.client.SizeLimits.RecordFeedback(now, twcc.GetFeedbackCount(body))

@@ -59,10 +59,7 @@ type Output interface {
 type Link struct {
 	client *connection.State
 	Output Output
-	// SendsByDeadline means that the client merges a tile's two streams, and the predicted queue gates its video. Without
-	// fallback streams that raises the stall, so the pacer then waits for the estimator's drain time instead.
-	SendsByDeadline bool
-	Pacer           pacer.Pacer
+	Pacer  pacer.Pacer
 	// Fill is a leaky bucket at fillShare of the estimate.
 	Fill pacer.Pacer
 	// Timer sends the packets that are due.
@@ -193,7 +190,7 @@ func (l *Link) takeUntrackedBytes(now eventloop.Time) int {
 
 func (l *Link) chargeBudget(now eventloop.Time, size int) {
 	pacingRate := l.Estimate
-	if l.SendsByDeadline && l.Estimator.IsQueueShared(now) && !l.IsCapped() {
+	if l.Estimator.IsQueueShared(now) && !l.IsCapped() {
 		pacingRate *= sharedPacingGain
 	}
 	l.Pacer.Charge(now, size, pacingRate)

@@ -103,10 +103,6 @@ func (a *Slots) resendPacket(now eventloop.Time, index int, sequence uint16) {
 
 func (a *Slots) canResend(now eventloop.Time, stored *audioPacket) bool {
 	link := a.link
-	if !link.SendsByDeadline {
-		return now.Sub(stored.captureTime)+link.Estimator.GetMinRTT()/2+link.Estimator.GetStandingQueue() <= audioRepairAge &&
-			link.HasHeadroom(now, len(stored.data), transmit.AudioReserve/2)
-	}
 	// Under heavy loss, resends would otherwise use up the limiter, and new frames could not be sent.
 	return link.GetSlack(now, stored.captureTime) >= 0 && link.Pacer.GetBacklog(now) <= audioRepairAge/2 && link.HasHeadroom(now, len(stored.data), 2*transmit.AudioReserve)
 }

@@ -20,12 +20,9 @@ const (
 	StreamBitrate = 64 * bwe.Kbps
 	// RedundancyBitrate is one RED copy.
 	RedundancyBitrate = 34 * bwe.Kbps
-	// A speaker gets one RED copy from oneCopyEstimate of the link, and two from twoCopyEstimate.
-	oneCopyEstimate = 200 * bwe.Kbps
-	twoCopyEstimate = 700 * bwe.Kbps
-	// These replace them on a downlink that sends by deadline. The second copy also needs room beside the tiles.
-	deadlineOneCopyEstimate = 160 * bwe.Kbps
-	deadlineTwoCopyEstimate = 2000 * bwe.Kbps
+	// A speaker gets one RED copy from oneCopyEstimate of the link, and two from twoCopyEstimate if the tiles leave room.
+	oneCopyEstimate = 160 * bwe.Kbps
+	twoCopyEstimate = 2000 * bwe.Kbps
 	// The fallback streams' budget covers one speaker, so beside video each of several needs overlapCopyEstimate.
 	overlapCopyEstimate = 260 * bwe.Kbps
 	// Behind maxRedundantQueue, packets carry no copy, so that the queue drains sooner.
@@ -135,29 +132,14 @@ func (a *Slots) GetBitrate(now eventloop.Time) bwe.Bitrate {
 // getCopyCount returns the number of earlier frames that each packet repeats.
 func (a *Slots) getCopyCount(streamCount int) int {
 	link := a.link
-	if link.SendsByDeadline {
-		return a.getDeadlineCopyCount(streamCount)
-	}
 	switch share := link.Estimate / bwe.Bitrate(max(streamCount, 1)); {
 	case !a.client.Config.Capabilities.HasAudioRED || !link.IsLossy() || share < oneCopyEstimate:
-		return 0
-	case share < twoCopyEstimate:
-		return 1
-	default:
-		return 2
-	}
-}
-
-func (a *Slots) getDeadlineCopyCount(streamCount int) int {
-	link := a.link
-	switch share := link.Estimate / bwe.Bitrate(max(streamCount, 1)); {
-	case !a.client.Config.Capabilities.HasAudioRED || !link.IsLossy() || share < deadlineOneCopyEstimate:
 		return 0
 	case link.Estimator.PredictQueueDelay(a.client.Worker.Loop.Now()) > maxRedundantQueue:
 		return 0
 	case streamCount > 1 && share < overlapCopyEstimate && link.VideoCost > 0:
 		return 0
-	case share < deadlineTwoCopyEstimate || link.IsLimited():
+	case share < twoCopyEstimate || link.IsLimited():
 		return 1
 	default:
 		return 2
@@ -293,7 +275,7 @@ func (a *Slots) sendFrame(now eventloop.Time, index int, f *ingest.AudioFrame) {
 	slot.timeline.CountPacket(now, len(f.Data))
 	a.link.SendRTP(now, data, nil, &transmit.Record{Kind: transmit.KindAudio, Slot: uint8(index), Sequence: uint16(sequence)})
 	// No later packet repeats a frame that was repaired on the uplink, and it has no time for another repair.
-	if sequence < slot.highestSequence && a.link.SendsByDeadline && a.link.IsLossy() {
+	if sequence < slot.highestSequence && a.link.IsLossy() {
 		a.requestResend(now.Add(transmit.DuplicateSpacing), uint8(index), uint16(sequence))
 		a.requestResend(now.Add(3*transmit.DuplicateSpacing), uint8(index), uint16(sequence))
 		a.link.Timer.SetNoLaterThan(now.Add(transmit.DuplicateSpacing))
