@@ -129,10 +129,3 @@ func (t *tile) pollReplayWindow(now eventloop.Time) bool {
 	t.queue[0].startsWindow, t.slot.pendingBaseCount = false, 0
 	return true
 }
-
-// handleBaseDelivery takes the first acknowledgement of a base frame's packet.
-func (s *videoSlot) handleBaseDelivery(generation uint16) {
-	if generation == s.Generation {
-		s.pendingBaseCount--
-	}
-}

@@ -107,18 +107,33 @@ func (d *downlink) handleResult(now eventloop.Time, result *bwe.PacketResult) {
 		d.receiver.audio.HandleResult(now, record, result.IsReceived)
 	case record.Kind != transmit.KindVideo:
 	case result.IsReceived:
-		if record.IsKey && !record.IsDelivered {
-			d.receiver.view.slots[record.Slot].handleKeyframeDelivery(record.Generation)
-		}
-		if record.Temporal == 0 && !record.IsDelivered {
-			d.receiver.view.slots[record.Slot].handleBaseDelivery(record.Generation)
-		}
-		if !record.IsDelivered && d.isInLatestFrame(record) {
-			d.receiver.view.slots[record.Slot].pendingPacketCount--
-		}
-		record.IsDelivered = true
+		d.setDelivered(record, true)
 	case record.LatestCopy == uint16(result.Sequence):
 		d.requestVideo(now, record, sequence)
+	}
+}
+
+// setDelivered changes the state of a video packet, and its slot's counts of unacknowledged packets.
+func (d *downlink) setDelivered(record *transmit.Record, isDelivered bool) {
+	if record.IsDelivered == isDelivered {
+		return
+	}
+	slot, change := d.receiver.view.slots[record.Slot], 1
+	if record.IsDelivered = isDelivered; isDelivered {
+		change = -1
+	}
+	if d.isInLatestFrame(record) {
+		slot.pendingPacketCount += change
+	}
+	if record.Generation != slot.Generation {
+		return
+	}
+	if record.Temporal == 0 {
+		slot.pendingBaseCount += change
+	}
+	if record.IsKey && slot.tile != nil {
+		slot.keyframePacketCount += change
+		slot.tile.hasDeliveredKeyframe = slot.tile.hasDeliveredKeyframe || slot.keyframePacketCount == 0
 	}
 }
 
@@ -160,14 +175,47 @@ func (d *downlink) requestVideo(now eventloop.Time, record *transmit.Record, tra
 	}
 }
 
-// abandonRepair restarts a tile whose receiver needs a lost packet that cannot be sent again,
-// and reports whether it did. The receiver itself would ask for a keyframe only after 3 s.
-func (d *downlink) abandonRepair(record *transmit.Record) bool {
-	if record.IsDelivered || !d.isRequired(record) {
+// resendChain retransmits the slot's latest keyframe and the frames that later ones depend on, if all are available and
+// take at most resumeReplayTime, and reports whether it did. A client that has decoded them discards the copies, so
+// its tile cannot rewind.
+func (d *downlink) resendChain(now eventloop.Time, slot *videoSlot) bool {
+	if d.History.GetNextSequence()-slot.keyframeSequence >= transmit.HistorySize {
 		return false
 	}
-	d.receiver.view.slots[record.Slot].tile.stopForwarding()
+	var sequences []uint16
+	byteCount := 0
+	for sequence := slot.keyframeSequence; sequence < d.History.GetNextSequence(); sequence++ {
+		record := d.FindPacket(uint16(sequence))
+		if record.Kind != transmit.KindVideo || int(record.Slot) != slot.Index || !d.isRequired(record) && !slot.tile.track.IsScreen() {
+			continue
+		}
+		f := d.receiver.engine.ingest.Pool.FindFrame(record.Frame)
+		if f == nil {
+			return false
+		}
+		if record.IsDelivered {
+			sequences, byteCount = append(sequences, uint16(sequence)), byteCount+len(f.GetPayload(record.Cut, int(record.PacketIndex)))
+		}
+	}
+	if d.getQueueTime(now)+d.Estimate.GetDuration(byteCount) > resumeReplayTime {
+		return false
+	}
+	for _, sequence := range sequences {
+		record := d.FindPacket(sequence)
+		d.setDelivered(record, false)
+		record.SendTime = now
+		d.requestVideo(now, record, sequence)
+	}
+	d.Timer.SetNoLaterThan(now)
 	return true
+}
+
+// abandonRepair restarts a tile whose receiver needs a lost packet that cannot be sent again.
+// The receiver itself would ask for a keyframe only after 3 s.
+func (d *downlink) abandonRepair(record *transmit.Record) {
+	if !record.IsDelivered && d.isRequired(record) {
+		d.getTile(record).stopForwarding()
+	}
 }
 
 // isRequired reports whether the receiver can decode no later frame of the slot without a video packet.

@@ -25,6 +25,10 @@ const (
 type videoSlot struct {
 	tile         *tile
 	keyframeTime eventloop.Time
+	// keyframeSequence is the transport sequence number of the latest keyframe's first packet.
+	keyframeSequence int64
+	// hasResentChain means that a picture loss has had that keyframe retransmitted.
+	hasResentChain bool
 	// keyframePacketCount is the packets of the latest keyframe that feedback has not acknowledged.
 	keyframePacketCount int
 	// pendingBaseCount is those of base frames, since that keyframe or the start of a replay's window.
@@ -48,7 +52,7 @@ func (s *videoSlot) beginFrame(now eventloop.Time, f *frames.Frame) {
 			s.Timeline.BindSource(f.Clock, f.Timestamp, r.Config.RoomOpenTime, now)
 		}
 		s.Generation++
-		s.keyframeTime, s.pendingBaseCount = now, 0
+		s.keyframeTime, s.pendingBaseCount, s.hasResentChain = now, 0, false
 	}
 	timestamp := f.Timestamp + s.Timeline.Offset
 	if s.tile.queue[0].isCached {
@@ -64,16 +68,6 @@ func (s *videoSlot) beginFrame(now eventloop.Time, f *frames.Frame) {
 	s.pendingPacketCount = 0
 	if f.Temporal == 0 && r.Config.Capabilities.HasPlayoutDelay {
 		s.SetPlayoutDelay(s.tile.getPlayoutDelay())
-	}
-}
-
-// handleKeyframeDelivery takes the first acknowledgement of a keyframe's packet.
-func (s *videoSlot) handleKeyframeDelivery(generation uint16) {
-	if generation != s.Generation || s.tile == nil {
-		return
-	}
-	if s.keyframePacketCount--; s.keyframePacketCount == 0 {
-		s.tile.hasDeliveredKeyframe = true
 	}
 }
 
@@ -104,7 +98,7 @@ func (d *downlink) sendMedia(now eventloop.Time, t *tile, f *frames.Frame) {
 		}
 		t.slot.beginFrame(now, f)
 		if f.IsKey {
-			t.slot.keyframePacketCount = f.GetPacketCount(cut)
+			t.slot.keyframePacketCount, t.slot.keyframeSequence = f.GetPacketCount(cut), d.History.GetNextSequence()
 		}
 		d.PlanProtection(now, &t.slot.VideoStream, f, cut)
 	}

@@ -305,12 +305,10 @@ func (v *view) handlePictureLoss(ssrc uint32) {
 		return
 	}
 	// A browser acknowledges and discards a keyframe that arrives before it has applied
-	// the new owner's offer. The sender's requests may be used up, so the cache repeats it.
-	// A keyframe that is still being repaired will be shown, and a replay would then go back in time.
-	isDelivered := slot.keyframePacketCount <= 0
-	if now.Sub(v.receiver.TakeoverTime) < connection.RestorationTime && isDelivered && t.layer >= 0 && t.target.Layer >= 0 && t.canCarryChain(now) {
-		t.stopForwarding()
-		t.replayChain(now)
+	// the new owner's offer. The sender's requests may be used up, so the node first repeats its own packets.
+	if now.Sub(v.receiver.TakeoverTime) < connection.RestorationTime && slot.keyframePacketCount <= 0 && t.layer >= 0 &&
+		!slot.hasResentChain && v.receiver.downlink.resendChain(now, slot) {
+		slot.keyframeTime, slot.hasResentChain = now, true
 		return
 	}
 	t.hasPictureLoss = true

@@ -1,6 +1,8 @@
 package forwarder_test
 
 import (
+	"cmp"
+	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
@@ -122,21 +124,35 @@ func TestKeyframeThatNoFeedbackCoversIsResent(t *testing.T) {
 	}
 }
 
-func TestKeyframeThatBrowserDiscardsAfterTakeoverIsRepeatedFromCache(t *testing.T) {
-	sender, previous := startSteeredCall(t, goodLink, 180)
-	call := sender.call
-	call.loop.RunFor(5 * time.Second)
-	replica := previous.participant.GetReplica()
-	receiver := call.addClient(clientConfig{capabilities: allCapabilities, up: goodLink, down: goodLink, replica: &replica})
-	receiver.subscribe(sender.testClient, 180)
-	call.loop.RunFor(600 * time.Millisecond)
-	requestCount := call.engine.Counters.KeyframeRequests
-	receiver.participant.HandleRTCP(rtppacket.AppendPLI(nil, 1, testEpoch.GetVideoSSRC(receiver.slots.Tiles[0].Slot)))
-	hasKeyframe := slices.ContainsFunc(receiver.collectPictures(200*time.Millisecond), func(p receivedPicture) bool { return p.header.IsKeyframe })
-	if requestCount = call.engine.Counters.KeyframeRequests - requestCount; !hasKeyframe || requestCount != 0 {
-		t.Fatalf("expected a keyframe and no request to the sender, actual keyframe %t and %d requests", hasKeyframe, requestCount)
+func TestPictureLossAfterTakeoverIsRepairedWithoutARequestOrARewind(t *testing.T) {
+	for _, hasDiscardedKeyframe := range []bool{true, false} {
+		sender, previous := startSteeredCall(t, goodLink, 180)
+		call := sender.call
+		call.loop.RunFor(5 * time.Second)
+		replica := previous.participant.GetReplica()
+		receiver := call.addClient(clientConfig{capabilities: allCapabilities, up: goodLink, down: goodLink, replica: &replica})
+		// The client acknowledges a packet of the beacon's SSRC, and does not decode it.
+		receiver.interceptDownlink = func(packet []byte) {
+			if hasDiscardedKeyframe && packet[1]&0x7f == profile.PayloadTypeVP8 {
+				binary.BigEndian.PutUint32(packet[8:], testEpoch.GetBeaconSSRC())
+			}
+		}
+		receiver.subscribe(sender.testClient, 180)
+		call.loop.RunFor(600 * time.Millisecond)
+		if receiver.interceptDownlink = nil; hasDiscardedKeyframe != (len(receiver.pictures) == 0) {
+			t.Fatalf("hasDiscardedKeyframe %t: actual %d pictures before the request", hasDiscardedKeyframe, len(receiver.pictures))
+		}
+		requestCount := call.engine.Counters.KeyframeRequests
+		receiver.participant.HandleRTCP(rtppacket.AppendPLI(nil, 1, testEpoch.GetVideoSSRC(receiver.slots.Tiles[0].Slot)))
+		hasKeyframe := slices.ContainsFunc(receiver.collectPictures(200*time.Millisecond), func(p receivedPicture) bool { return p.header.IsKeyframe })
+		if requestCount = call.engine.Counters.KeyframeRequests - requestCount; hasKeyframe != hasDiscardedKeyframe || requestCount != 0 {
+			t.Fatalf("expected keyframe %t and no request to the sender, actual keyframe %t and %d requests", hasDiscardedKeyframe, hasKeyframe, requestCount)
+		}
+		receiver.expectLayer(time.Second, 0, frameRate-10)
+		if !slices.IsSortedFunc(receiver.pictures, func(first, second receivedPicture) int { return cmp.Compare(first.Number, second.Number) }) {
+			t.Fatalf("hasDiscardedKeyframe %t: expected pictures in capture order", hasDiscardedKeyframe)
+		}
 	}
-	receiver.expectLayer(time.Second, 0, frameRate-10)
 }
 
 func TestTileThatTheEgressLimitPausesGetsSnapshots(t *testing.T) {
