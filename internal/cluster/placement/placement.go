@@ -91,12 +91,13 @@ func scoreOwner(candidate Candidate) float64 {
 // OrderPeers returns the other nodes in the order in which self prefers them as standbys: the other zones of its
 // region, its own zone, and each other region. Within those come its neighbors on a hash ring, from both sides in turn.
 // So two nodes mostly choose each other, and the traffic of both directions shares one connection's packets.
+// In another region, the neighbors are those of the same relative rank, so that each is chosen by equally many nodes.
 func OrderPeers(self registry.Node, nodes []*registry.Node) (peers []*registry.Node) {
-	origin, distances := schema.HashAddress(self.Address), map[*registry.Node]uint64{}
+	origin, hashes := schema.HashAddress(self.Address), map[*registry.Node]uint64{}
 	var otherZones, sameZone []*registry.Node
 	otherRegions := map[string][]*registry.Node{}
 	for _, node := range nodes {
-		distances[node] = schema.HashAddress(node.Address) - origin
+		hashes[node] = schema.HashAddress(node.Address)
 		switch {
 		case node.Address == self.Address:
 		case node.Region != self.Region:
@@ -108,11 +109,22 @@ func OrderPeers(self registry.Node, nodes []*registry.Node) (peers []*registry.N
 		}
 	}
 	rings := [][]*registry.Node{otherZones, sameZone}
+	for _, ring := range rings {
+		slices.SortStableFunc(ring, func(a, b *registry.Node) int { return cmp.Compare(hashes[a]-origin, hashes[b]-origin) })
+	}
+	ownRegion, rank := slices.Concat(otherZones, sameZone), 0
+	for _, node := range ownRegion {
+		if hashes[node] < origin {
+			rank++
+		}
+	}
 	for _, region := range slices.Sorted(maps.Keys(otherRegions)) {
-		rings = append(rings, otherRegions[region])
+		ring := otherRegions[region]
+		slices.SortStableFunc(ring, func(a, b *registry.Node) int { return cmp.Compare(hashes[a], hashes[b]) })
+		start := (2*rank + 1) * len(ring) / (2 * (len(ownRegion) + 1))
+		rings = append(rings, slices.Concat(ring[start:], ring[:start]))
 	}
 	for _, ring := range rings {
-		slices.SortStableFunc(ring, func(a, b *registry.Node) int { return cmp.Compare(distances[a], distances[b]) })
 		for index := range ring {
 			if index%2 == 0 {
 				peers = append(peers, ring[index/2])

@@ -55,6 +55,8 @@ type Load struct {
 	GrowthCount int `json:"growthCount"`
 	// InheritedCount is the most that the failure of one peer would add.
 	InheritedCount int `json:"inheritedCount"`
+	// RemoteCount is the participants for which the node stands by, in any rank, for owners in other regions.
+	RemoteCount int `json:"-"`
 	// OtherDrainCount is what the drains of peers other than the heartbeat's sender are about to add.
 	OtherDrainCount int `json:"-"`
 	// Capacity follows from the configured limit and the measured CPU and egress.

@@ -80,6 +80,9 @@ func (n *Node) getLoad() wire.Load {
 	n.store.ReportLoad(&load)
 	for _, watch := range n.ownerWatches.ListValues() {
 		load.InheritedCount = max(load.InheritedCount, watch.reservedCount)
+		if !n.peers.IsNear(watch.peer.Address) {
+			load.RemoteCount += watch.anyRankCount
+		}
 	}
 	load.InheritedCount += n.estimateUnreplicatedShare(0)
 	return load

@@ -16,11 +16,12 @@ import (
 
 // ownerWatch applies the detector's verdicts to the rooms that this node backs for one owner.
 type ownerWatch struct {
-	node          *Node
-	peer          *liveness.Peer
-	detector      *detector.OwnerWatch
-	rooms         sorted.Map[string, *standbyRoom]
-	reservedCount int
+	node     *Node
+	peer     *liveness.Peer
+	detector *detector.OwnerWatch
+	rooms    sorted.Map[string, *standbyRoom]
+	// reservedCount sums the rooms of which this node is the first standby, and anyRankCount all of them.
+	reservedCount, anyRankCount int
 }
 
 func (n *Node) watchOwner(address string) *ownerWatch {

@@ -18,6 +18,8 @@ type standbyRoom struct {
 	replica  *replication.Replica
 	// inheritedCount is the reserved count while this node ranks first, and otherwise 0.
 	inheritedCount int
+	// reservedCount is the size of the room, whatever this node's rank.
+	reservedCount int
 }
 
 func (n *Node) handleReplication(address string, message *wire.Replication) {
@@ -99,18 +101,19 @@ func (s *standbyRoom) register(owner roster.Grant) {
 	s.watch.rooms.Put(s.key.Name, s)
 }
 
-func (s *standbyRoom) setInheritedCount(count int) {
-	s.watch.reservedCount += count - s.inheritedCount
-	s.inheritedCount = count
+func (s *standbyRoom) setReservedCount(count int, isSecond bool) {
+	inheritedCount := count
+	if isSecond {
+		inheritedCount = 0
+	}
+	s.watch.reservedCount += inheritedCount - s.inheritedCount
+	s.watch.anyRankCount += count - s.reservedCount
+	s.inheritedCount, s.reservedCount = inheritedCount, count
 }
 
 func (s *standbyRoom) applyReplication(message *wire.Replication) {
 	s.evidence.HandleReplication(message)
-	if message.IsSecond() {
-		s.setInheritedCount(0)
-	} else {
-		s.setInheritedCount(message.ReservedCount)
-	}
+	s.setReservedCount(message.ReservedCount, message.IsSecond())
 	s.node.workers.SetExpectedCount(s.key, message.ReservedCount)
 	s.replica.Apply(message, s.node.loop.Now())
 	s.node.payloads.RemoveThrough(s.key.Name, message.Data.PrunedIndex)
@@ -125,7 +128,7 @@ func (s *standbyRoom) unregister() {
 	s.node.standbyRooms.Delete(s.key.Name)
 	s.watch.rooms.Delete(s.key.Name)
 	s.watch.detector.RemoveReplica(s.evidence)
-	s.setInheritedCount(0)
+	s.setReservedCount(0, false)
 	if s.watch.rooms.GetCount() == 0 {
 		s.node.ownerWatches.Delete(s.owner.Address)
 	}

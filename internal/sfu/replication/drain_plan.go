@@ -120,14 +120,14 @@ func (p *DrainPlan) replaceStandbys(peers *Peers, links []*Link, state DrainStat
 func (l *Link) findBetterDestination() *registry.Node {
 	peers, reservedCount := l.group.peers, l.group.source.GetReservedCount()
 	share := peers.getShareAfterDrain(l.Peer, 0)
-	isNear := peers.isNear(l.Address)
+	isNear := peers.IsNear(l.Address)
 	if share <= 1-MinFreeShare && isNear || reservedCount == 0 {
 		return nil
 	}
 	best, bestShare := peers.ChooseDestination(func(peer *liveness.Peer) float64 {
 		return peers.getShareAfterDrain(peer, reservedCount)
 	})
-	if best != nil && peers.isNear(best.Address) != isNear {
+	if best != nil && peers.IsNear(best.Address) != isNear {
 		// A room leaves its region only for capacity.
 		if bestShare <= 1 && (!isNear || share > 1) {
 			return best

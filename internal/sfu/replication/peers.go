@@ -22,6 +22,11 @@ const (
 	// peers share a failure more thinly, which lets small nodes absorb a large one. Each costs 20 heartbeats a second.
 	MinPeerCount, maxPeerCount = 8, 20
 	participantsPerPeer        = 40
+	// One in unreportedDivisor of a far standby's rooms from this node counts twice, which spreads a burst of them.
+	unreportedDivisor = 4
+	// A standby that lacks capacity is replaced by a peer that would stay below maxSuccessorShare of its own. A measured
+	// capacity varies, so with a higher value a nearly full cluster replaces standbys without end.
+	maxSuccessorShare = 0.85
 	// The heartbeat intervals to a node's standbys, and to peers with no duty.
 	standbyHeartbeatInterval = 200 * time.Millisecond
 	idleHeartbeatInterval    = time.Second
@@ -152,8 +157,12 @@ func (s *Peers) chooseStandby(candidates []*registry.Node, earlier []wire.Standb
 		if isTaken || !s.canStandBy(candidate) {
 			continue
 		}
-		score := placement.ScoreStandby(peer.Load,
-			s.assignedCounts[min(len(earlier), wire.MaxStandbys-1)][candidate.Address], isSameZone)
+		assignedCount := s.assignedCounts[min(len(earlier), wire.MaxStandbys-1)][candidate.Address]
+		if hasNear && candidate.Region != s.regions.Own {
+			// A far standby takes over when the whole region is lost. Its report lacks this node's latest rooms.
+			assignedCount = peer.Load.RemoteCount + assignedCount/unreportedDivisor
+		}
+		score := placement.ScoreStandby(peer.Load, assignedCount, isSameZone)
 		score += s.regions.ScoreRegion(candidate.Region, hasNear)
 		if best == nil || score < bestScore {
 			best, bestScore = candidate, score
@@ -203,8 +212,9 @@ func (s *Peers) Rebalance(reservedCount int) {
 	if best == nil || s.config.Monitor.GetPeer(best.Address).Load.IsDegraded() {
 		return
 	}
-	getScore := func(address, zone string, addedCount int) float64 {
+	getScore := func(address, zone string, addedCount int, capacityShare float64) float64 {
 		load := s.config.Monitor.GetPeer(address).Load
+		load.Capacity = int(capacityShare * float64(load.Capacity))
 		// A stall or a silence usually passes, and a replacement would add to the overload behind it.
 		load.IsStalling, load.IsMediaSilent = false, false
 		return placement.ScoreStandby(load, s.assignedCounts[0][address]+addedCount, zone == s.config.Self.Zone) +
@@ -216,8 +226,8 @@ func (s *Peers) Rebalance(reservedCount int) {
 			continue
 		}
 		successor := first.findUnreliableSuccessor()
-		firstScore := getScore(first.Address, first.Zone, -1)
-		bestScore := getScore(best.Address, best.Zone, g.source.GetReservedCount())
+		firstScore := getScore(first.Address, first.Zone, -1, 1)
+		bestScore := getScore(best.Address, best.Zone, g.source.GetReservedCount(), maxSuccessorShare)
 		if successor == nil && placement.IsWorthReplacing(firstScore, bestScore, reservedCount) {
 			successor = best
 		}

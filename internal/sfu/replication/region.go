@@ -43,10 +43,11 @@ func (s *Peers) GetRegion(address string) string {
 // ListRegions returns the regions of the cell, nearest first.
 func (s *Peers) ListRegions() []string { return append([]string{s.regions.Own}, s.regions.Others...) }
 
-func (s *Peers) isNear(address string) bool { return s.GetRegion(address) == s.regions.Own }
+// IsNear reports whether the node at address is in this node's region.
+func (s *Peers) IsNear(address string) bool { return s.GetRegion(address) == s.regions.Own }
 
 func (s *Peers) hasNearStandby(standbys []wire.Standby) bool {
-	return slices.ContainsFunc(standbys, func(standby wire.Standby) bool { return s.isNear(standby.Address) })
+	return slices.ContainsFunc(standbys, func(standby wire.Standby) bool { return s.IsNear(standby.Address) })
 }
 
 // isMuchNearer reports whether node is healthy, and nearer by minRoundTripGain than the one at address.
@@ -60,7 +61,7 @@ func (s *Peers) isMuchNearer(node *registry.Node, address string) bool {
 // A takeover leaves the far standby first, and a region's return finds both near. near and far may be nil.
 func (g *Group) restoreRegions(first *Link, near, far *registry.Node) (hasStarted bool) {
 	peers, last := g.peers, g.standbys[len(g.standbys)-1]
-	switch isFirstNear, isLastNear := peers.isNear(first.Address), peers.isNear(last.Address); {
+	switch isFirstNear, isLastNear := peers.IsNear(first.Address), peers.IsNear(last.Address); {
 	case first == last || !last.IsLive():
 	case !isFirstNear && isLastNear && !last.Peer.Load.IsDraining && !last.Peer.Load.HasMediaFault &&
 		!peers.isCutOff(last.Address):
@@ -84,7 +85,7 @@ func (s *Peers) restoreRegions() (hasStarted bool) {
 	}
 	choose := func(isNear bool, earlier ...wire.Standby) *registry.Node {
 		node := s.chooseStandby(s.listSuccessors(), earlier)
-		if node == nil || s.isNear(node.Address) != isNear {
+		if node == nil || s.IsNear(node.Address) != isNear {
 			return nil
 		}
 		// An unreliable node is better than none in its region, and any other defect usually passes.

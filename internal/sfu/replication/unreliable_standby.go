@@ -26,7 +26,7 @@ func (l *Link) findUnreliableSuccessor() *registry.Node {
 	first := peers.describePeer(l.Peer, l.Zone, 0)
 	return detector.FindUnreliableSuccessor(first, func(yield func(*registry.Node, detector.StandbyPeer) bool) {
 		for _, candidate := range peers.listSuccessors() {
-			if peers.canStandBy(candidate) && peers.isNear(candidate.Address) &&
+			if peers.canStandBy(candidate) && peers.IsNear(candidate.Address) &&
 				!yield(candidate, l.group.describeSuccessor(candidate)) {
 				return
 			}

@@ -1,0 +1,62 @@
+package control_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
+)
+
+// openRegionalRooms opens roomCount rooms of four members in region, 50 ms apart, and waits for their standbys.
+func openRegionalRooms(c *controltest.Cluster, region string, roomCount int) (rooms []string) {
+	for index := range roomCount {
+		rooms = append(rooms, fmt.Sprint(region, "-", index))
+		for range 4 {
+			client := c.NewClient(rooms[index])
+			client.Claims.Region, client.Claims.SizeHint = region, 4
+			client.Start()
+		}
+		c.Loop.RunFor(50 * time.Millisecond)
+	}
+	for _, room := range rooms {
+		c.WaitUntilProtected(10*time.Second, room, 4)
+	}
+	c.Loop.RunFor(3 * time.Second)
+	return rooms
+}
+
+// countFarStandbys returns, for each node of region, the number of rooms of which it is the last standby.
+func countFarStandbys(c *controltest.Cluster, rooms []string, region string) (counts []int) {
+	countsByAddress := map[string]int{}
+	for _, room := range rooms {
+		countsByAddress[c.ListStandbys(room)[1].Address]++
+	}
+	for _, node := range c.Nodes {
+		if node.Region == region {
+			counts = append(counts, countsByAddress[node.Address])
+		}
+	}
+	return counts
+}
+
+func TestNodesShareTheLossOfARegionEvenly(t *testing.T) {
+	c := newRegionalCluster(t, 16, 0)
+	counts := countFarStandbys(c, openRegionalRooms(c, "eu", 16*12), "us")
+	if slices.Min(counts) < 9 || slices.Max(counts) > 15 {
+		t.Errorf("rooms that each node of us would inherit: expected 9 to 15, actual %v", counts)
+	}
+}
+
+func TestFarStandbysOverflowToTheNextRegion(t *testing.T) {
+	const nodeCount, capacity = 4, 100
+	c := newRegionalCluster(t, nodeCount, capacity)
+	openRegionalRooms(c, "us", nodeCount*14)
+	rooms := openRegionalRooms(c, "eu", nodeCount*16)
+	// Each node of us has 56 participants, and so space for 11 of those rooms. Its reported load can lack the latest two.
+	nearCounts, farCounts := countFarStandbys(c, rooms, "us"), countFarStandbys(c, rooms, "in")
+	if slices.Max(nearCounts) > 13 || slices.Min(nearCounts) < 9 {
+		t.Errorf("rooms that each node of us would inherit: expected 9 to 13, actual %v, and %v in the next region", nearCounts, farCounts)
+	}
+}
