@@ -345,6 +345,16 @@ test('a tile that plays while it is listed as paused counts only from the end of
   await listener.assertRejoin('recovery-timeout', 2950);
 });
 
+test('a pause that is listed late counts from the last picture before it', async (context) => {
+  const listener = await Listener.start(context);
+  const faultTime = listener.now;
+  listener.path.hasDeltaFrames = false;
+  await listener.runFor(1200);
+  listener.supervisor.handleMessage({ slots: { tiles: [{ ...TILE, paused: 'sender' }], downlinkBitrate: 1e6 } });
+  listener.path.hasDeltaFrames = true;
+  await listener.assertRejoin('recovery-timeout', 2950, faultTime);
+});
+
 test('a paused tile that plays in a slot that is not listed does not count', async (context) => {
   const listener = await Listener.start(context);
   listener.supervisor.handleMessage({

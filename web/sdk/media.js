@@ -51,8 +51,10 @@ export class MediaSupervisor {
   /** @type {WatchdogWorker | undefined} */
   #worker;
   #estimator = new BeaconEstimator();
-  /** @type {Map<number, number>} For each listed video slot, when its pause was first listed, or Infinity. */
-  #pauseTimes = new Map();
+  /** @type {Map<number, boolean>} For each listed video slot, whether its tile is paused. */
+  #slotPauses = new Map();
+  /** @type {Map<number, number>} For each video slot, its latest picture outside a pause. */
+  #pictureTimes = new Map();
   /** @type {MediaSession | undefined} */
   #session;
   /** @type {PathMonitor | undefined} That of #session. */
@@ -117,11 +119,8 @@ export class MediaSupervisor {
     if (isFromLiveOwner(message)) this.#watchdog.handleGatewayMessage(performance.now());
     if (slots) {
       const tiles = (slots.tiles ?? []).filter(({ slot }) => slot >= 0);
-      this.#pauseTimes = new Map(
-        tiles.flatMap((tile) => {
-          const listedTime = Math.min(this.#pauseTimes.get(tile.slot) ?? Infinity, performance.now());
-          return listTileSlots(tile).map((slot) => [slot, tile.paused ? listedTime : Infinity]);
-        }),
+      this.#slotPauses = new Map(
+        tiles.flatMap((tile) => listTileSlots(tile).map((slot) => [slot, Boolean(tile.paused)])),
       );
       this.provideSlots();
     }
@@ -148,7 +147,7 @@ export class MediaSupervisor {
 
   /** Call it when the number of remote videos may have risen. */
   provideSlots() {
-    this.#session?.provideSlots(this.#handler.countRemoteVideos?.() ?? 0, [...this.#pauseTimes.keys()]);
+    this.#session?.provideSlots(this.#handler.countRemoteVideos?.() ?? 0, [...this.#slotPauses.keys()]);
   }
 
   updateSenders() {
@@ -259,8 +258,11 @@ export class MediaSupervisor {
   #limitPausedTiles(reception) {
     return {
       ...reception,
-      getPictureTime: (slot) =>
-        Math.min(reception.getPictureTime(slot), this.#pauseTimes.get(slot) ?? Math.min(...this.#pauseTimes.values())),
+      getPictureTime: (slot) => {
+        const isPaused = this.#slotPauses.get(slot) ?? [...this.#slotPauses.values()].includes(true);
+        if (!isPaused) this.#pictureTimes.set(slot, reception.getPictureTime(slot));
+        return this.#pictureTimes.get(slot) ?? -Infinity;
+      },
     };
   }
 
