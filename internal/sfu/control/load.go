@@ -78,6 +78,8 @@ func (n *Node) getLoad() wire.Load {
 		AcknowledgementAge: n.mediaPath.GetAcknowledgementAge(),
 	}
 	n.store.ReportLoad(&load)
+	// A node claims no room until it has read its own record, so the gateways must prefer any other.
+	load.IsStoreUnreachable = load.IsStoreUnreachable || !n.hasRegistered
 	for _, watch := range n.ownerWatches.ListValues() {
 		load.InheritedCount = max(load.InheritedCount, watch.reservedCount)
 		if !n.peers.IsNear(watch.peer.Address) {

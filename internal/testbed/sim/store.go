@@ -27,6 +27,9 @@ const (
 	requestTimeout = 500 * time.Millisecond
 	// maxRedialDelay is that of etcdstore, whose watch restarts on the first member that answers.
 	maxRedialDelay = 400 * time.Millisecond
+	// maxReconnectDelay bounds its wait after a partition: gRPC ends a connection whose data is unacknowledged for 5 s, and a
+	// dial after 3 s. The longest measured wait was 2.2 s (journal/promise-3-causes.md).
+	maxReconnectDelay = 2400 * time.Millisecond
 	// abandonProbability is the chance, in each tick, that a stuck request is
 	// lost for good. Otherwise it may commit long after its caller's timeout.
 	abandonProbability = 0.03
@@ -248,13 +251,13 @@ func (c *storeClient) Execute(transaction store.Transaction, done func(store.Res
 }
 
 // getWatchRetryDelay models a watch of etcdstore whose snapshot had entryCount entries. A process that is cut off waits
-// for TCP's retransmission timeout; any other finds a quorum within maxRedialDelay. The restart then takes a random delay,
+// for TCP's retransmission timeout or a new connection; any other finds a quorum within maxRedialDelay. The restart then takes a random delay,
 // whose window doubles with each failed snapshot, and not while the watch waits for a quorum. The model assumes one such failure.
 func (c *storeClient) getWatchRetryDelay(timeout time.Duration, entryCount int) time.Duration {
 	if !c.cluster.isAvailable() {
 		timeout = min(timeout, maxRedialDelay)
 	}
-	return timeout + 2*etcdstore.GetWatchRetryWindow(entryCount)
+	return min(timeout, maxReconnectDelay) + 2*etcdstore.GetWatchRetryWindow(entryCount)
 }
 
 func (c *storeClient) Watch(prefix string, handle func(store.WatchEvent)) (cancel func()) {
