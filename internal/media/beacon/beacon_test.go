@@ -96,6 +96,30 @@ func TestRaise(t *testing.T) {
 	}
 }
 
+func TestSilenceAfterAnInterruptionAssumesLostSpeech(t *testing.T) {
+	const startTime = 10 * second
+	for name, test := range map[string]struct {
+		evidence Evidence
+		expected time.Duration
+	}{
+		"no microphone has been heard": {Evidence{}, 0},
+		"start of the term":            {Evidence{SilenceTime: startTime + second/10}, 100 * time.Millisecond},
+		"silence":                      {Evidence{SilenceTime: startTime + second}, maxLostSpeech},
+		"speech before the term":       {Evidence{SilenceTime: startTime + second, SpeechTime: startTime - 1}, maxLostSpeech},
+		"speech in the term":           {Evidence{SilenceTime: startTime + second, SpeechTime: startTime}, 0},
+		"rejoin in the term":           {Evidence{SilenceTime: startTime + second, RejoinTime: startTime}, 0},
+		"end of lostSpeechPeriod":      {Evidence{SilenceTime: startTime.Add(lostSpeechPeriod)}, 0},
+	} {
+		term := Term{startTime, 20 * second}
+		test.evidence.Term, test.evidence.DeliveryTerm = term, term
+		var watermarks Watermarks
+		watermarks.Raise(&test.evidence, &Proof{Ownership: []Term{term}, Roster: term})
+		if watermarks.LostSpeech != test.expected {
+			t.Errorf("%s: expected LostSpeech %s, actual %s", name, test.expected, watermarks.LostSpeech)
+		}
+	}
+}
+
 func TestGapStartsNewTerm(t *testing.T) {
 	term := Term{second, 2 * second}
 	for _, step := range []struct {

@@ -31,6 +31,11 @@ const minAbsenceInput, absenceInputLag = 100 * time.Millisecond, 200 * time.Mill
 // maxTakeoverTime is the longest time from a failure to the next term. After a longer one the client has rejoined for audio.
 const maxTakeoverTime = 900 * time.Millisecond
 
+// A failure may cost the end of an utterance, and a second one the start of the next, and the two gaps add up. So for
+// lostSpeechPeriod after an interruption, a receiver that has been sent no speech since is assumed to have lost
+// maxLostSpeech. Higher values cover more such pairs, and make more weak links rejoin after a single failure.
+const maxLostSpeech, lostSpeechPeriod = 300 * time.Millisecond, 5 * time.Second
+
 // Term is an unbroken period for which a node has evidence that it has not failed.
 type Term struct{ Start, End eventloop.Time }
 
@@ -133,6 +138,8 @@ type Evidence struct {
 // Watermarks are those of one receiver. They never fall.
 type Watermarks struct {
 	Audio, Video eventloop.Time
+	// LostSpeech adds to the age of Audio.
+	LostSpeech time.Duration
 	// provenAudio and provenVideo do not rest on a sender's absence. Only they let a term confirm a watermark, since that sender may return.
 	provenAudio, provenVideo eventloop.Time
 	// resumeTime is when the tiles of the other senders first had pictures of the present term.
@@ -192,6 +199,10 @@ func (w *Watermarks) Raise(evidence *Evidence, proof *Proof) Term {
 	w.provenVideo = max(w.provenVideo, rejoinTime, min(video, evidence.ListedTime))
 	w.Audio, w.Video = max(w.Audio, w.provenAudio), max(w.Video, w.provenVideo)
 	w.excuseAbsences(evidence, term, rosterTime)
+	w.LostSpeech = 0
+	if elapsed := w.Audio.Sub(evidence.Term.Start); max(evidence.SpeechTime, evidence.RejoinTime) < evidence.Term.Start && elapsed < lostSpeechPeriod {
+		w.LostSpeech = min(max(elapsed, 0), maxLostSpeech)
+	}
 	if term.End.Sub(term.Start) >= videoDeadline {
 		w.listTime = max(w.listTime, term.End.Add(-videoTermLag))
 	}

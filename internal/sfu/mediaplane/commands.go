@@ -60,6 +60,8 @@ type PutSession struct {
 	Capabilities      profile.Capabilities
 	Publishing        protocol.Publishing
 	Subscription      protocol.Subscription
+	// OfferTime is that of forwarder.ParticipantConfig.
+	OfferTime eventloop.Time
 	// RejoinCount rises with each rejoin that keeps the session.
 	RejoinCount int
 	// Replica is the owner's latest state. Only a standby reads it.

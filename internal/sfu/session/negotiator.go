@@ -145,6 +145,7 @@ func (n *Negotiator) Start(minID uint64, standbyEpochs []profile.Epoch) {
 		n.superseded = new(NewPutCommand(n.config.Room, n.state))
 	}
 	n.Stop()
+	isReplacement := n.lastID != 0 || n.state.Session.ID != 0
 	n.lastID = max(minID, n.lastID+1, n.state.Session.ID+1)
 	request := n.member.GetAttach()
 	hasBeacon := request != nil && request.AcceptsBeacon
@@ -153,6 +154,9 @@ func (n *Negotiator) Start(minID uint64, standbyEpochs []profile.Epoch) {
 		HasBeacon: hasBeacon, HasFallback: hasBeacon && request.AcceptsFallback,
 	}
 	s := n.openSession()
+	if isReplacement {
+		s.replacementTime = s.startTime
+	}
 	s.startGeneration(standbyEpochs, false)
 	s.sendOffer()
 }
@@ -247,7 +251,7 @@ func (n *Negotiator) UpdateWorker() {
 		return
 	}
 	command := NewPutCommand(n.config.Room, n.state)
-	command.RejoinCount = n.current.rejoinCount
+	command.RejoinCount, command.OfferTime = n.current.rejoinCount, n.current.replacementTime
 	if n.superseded != nil {
 		n.superseded.Rights, n.superseded.Publishing = command.Rights, command.Publishing
 		command = *n.superseded

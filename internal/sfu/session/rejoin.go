@@ -45,8 +45,10 @@ func (n *Negotiator) HandleRejoin(request *protocol.Rejoin) Action {
 		s.holdTimeout, s.repeatEndTime = rejoinHoldTimeout, now.Add(repeatPeriod)
 		n.UpdateWorker()
 	}
-	// An ICE restart cannot improve a path that works in both directions, and would add to the overload.
-	needsRestart := !isRepeat && (s.unreachableTime != 0 || s.isOffline || !n.config.IsOverloaded())
+	// An ICE restart cannot improve a path that works in both directions. It would add to an overload, and a client that
+	// has just got a new session waits for those of the senders.
+	hasOtherCause := n.config.IsOverloaded() || now.Sub(s.replacementTime) < repeatPeriod
+	needsRestart := !isRepeat && (s.unreachableTime != 0 || s.isOffline || !hasOtherCause)
 	switch isAnswered := s.state.ICE.RemoteUsername != ""; {
 	case isAnswered && needsRestart, s.state.GenerationJump > 0:
 		// An inherited offer is never repeated: the client may have had a later one from the previous owner.

@@ -33,6 +33,8 @@ type Session struct {
 	state *wire.SessionState
 	// startTime is when this node started or inherited the session.
 	startTime eventloop.Time
+	// replacementTime is startTime if the session replaces an earlier one of its client, and otherwise 0.
+	replacementTime eventloop.Time
 	// clientAddress is that of the latest change of the path's state.
 	clientAddress netip.Addr
 	// pendingOffer is the offer that has been sent and not answered.
