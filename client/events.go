@@ -27,15 +27,24 @@ type (
 	// RosterReplaced carries a new roster, after an absence too long to replay or a loss of the room's changes.
 	// Fields: Members []protocol.Member, RosterVersion uint64.
 	RosterReplaced = sdk.RosterReplaced
+	// RoomStateChanged carries the lock, the waiting room's switch, the blocked sources and the room's attributes.
+	// Fields: State protocol.RoomState.
+	RoomStateChanged = sdk.RoomStateChanged
+	// RightsChanged reports a promotion, demotion or admission of the Room's own member.
+	// Fields: Rights protocol.Rights.
+	RightsChanged = sdk.RightsChanged
+	// ReactionsReceived carries the latest reactions, the Room's own included.
+	// Fields: Counts []protocol.ReactionCount.
+	ReactionsReceived = sdk.ReactionsReceived
 	// Acknowledged reports that a SetPublishing or Leave is committed.
 	// Fields: Ack protocol.Ack.
 	Acknowledged = sdk.Acknowledged
-	// DataReceived carries a data message of another member.
+	// DataReceived carries a data message of another member, or with From 0 of the server API.
 	// Fields: Data protocol.Data.
 	DataReceived = sdk.DataReceived
 	// DataLost reports that data messages may be missing, and cannot be replayed.
 	DataLost = sdk.DataLost
-	// DataUnconfirmed carries the Room's own data messages that were unacknowledged when it ended.
+	// DataUnconfirmed carries the Room's own data messages that were unacknowledged when it ended or lost the data right.
 	// Fields: Messages []protocol.Data.
 	DataUnconfirmed = sdk.DataUnconfirmed
 	// SlotsChanged says which tiles play, and why others are paused.

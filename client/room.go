@@ -51,6 +51,10 @@ func (r *Room) handleEvent(event sdk.Event) {
 	case sdk.Joined:
 		r.canPublish = event.Rights.CanPublish
 		close(r.joined)
+	case sdk.RightsChanged:
+		r.canPublish = event.Rights.CanPublish
+		// The messages that a demotion has discarded are not those of a later Leave.
+		r.dataErr = nil
 	case sdk.Acknowledged:
 		r.hasLeft = r.hasLeft || event.Ack.HasLeft
 	case sdk.Refused:

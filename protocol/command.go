@@ -3,6 +3,8 @@ package protocol
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 )
 
@@ -13,12 +15,14 @@ const (
 	CommandInterval = 200 * time.Millisecond
 	// CommandTimeout is how long the SDKs repeat a command that has no result.
 	CommandTimeout = 30 * time.Second
+	// InvitationLifetime is that of the token of ActionInvite.
+	InvitationLifetime = 4 * time.Hour
 )
 
 // CommandAction is the type of a Command.
 type CommandAction string
 
-// The actions. Each needs the host right, and has the effect of the server API's operation with its name.
+// The actions. Each has the effect of the server API's operation with its name. Command.NeedsHostRight tells who may send it.
 const (
 	// ActionMute turns off Command.Sources of one member, and ActionMuteAll those of every member but the sender.
 	ActionMute    CommandAction = "mute"
@@ -27,7 +31,77 @@ const (
 	ActionRemove CommandAction = "remove"
 	// ActionEnd removes every member. The sender is the last, and its own leave takes the place of a CommandResult.
 	ActionEnd CommandAction = "end"
+	// ActionInvite returns an access token for a new identity, with the sender's rights except IsHost.
+	ActionInvite CommandAction = "invite"
+
+	// ActionBlock is a mute that the member cannot undo until ActionUnblock.
+	ActionBlock   CommandAction = "block"
+	ActionUnblock CommandAction = "unblock"
+	// ActionBlockAll applies to every member but the hosts, and to those who join later. ActionUnblockAll ends every block of Command.Sources.
+	ActionBlockAll   CommandAction = "block-all"
+	ActionUnblockAll CommandAction = "unblock-all"
+	// ActionPromote adds Command.Rights to those of a member, and ActionDemote removes them.
+	ActionPromote CommandAction = "promote"
+	ActionDemote  CommandAction = "demote"
+	// ActionAdmit takes a member out of the waiting room.
+	ActionAdmit    CommandAction = "admit"
+	ActionAdmitAll CommandAction = "admit-all"
+
+	ActionRaiseHand     CommandAction = "raise-hand"
+	ActionLowerHand     CommandAction = "lower-hand"
+	ActionLowerAllHands CommandAction = "lower-all-hands"
+
+	// ActionSetAttributes and ActionSetRoomAttributes apply Command.Attributes as in Attributes.ApplyPatch.
+	ActionSetAttributes     CommandAction = "set-attributes"
+	ActionSetRoomAttributes CommandAction = "set-room-attributes"
+
+	ActionLock               CommandAction = "lock"
+	ActionUnlock             CommandAction = "unlock"
+	ActionEnableWaitingRoom  CommandAction = "enable-waiting-room"
+	ActionDisableWaitingRoom CommandAction = "disable-waiting-room"
 )
+
+// ActionSpec describes the parameters of a CommandAction.
+type ActionSpec struct {
+	TakesIdentity, TakesSources, TakesRights bool
+	// MaxAttributeBytes is 0 unless the action takes Command.Attributes.
+	MaxAttributeBytes int
+	// AllowsOwnEntry means that a member may send it without Command.Identity, for its own entry and without the host right.
+	AllowsOwnEntry bool
+	// SetsState means that another action can undo it, so that the order of the two matters.
+	SetsState bool
+}
+
+var actionSpecs = map[CommandAction]ActionSpec{
+	ActionMute:               {TakesIdentity: true, TakesSources: true},
+	ActionMuteAll:            {TakesSources: true},
+	ActionRemove:             {TakesIdentity: true},
+	ActionEnd:                {},
+	ActionInvite:             {},
+	ActionBlock:              {SetsState: true, TakesIdentity: true, TakesSources: true},
+	ActionUnblock:            {SetsState: true, TakesIdentity: true, TakesSources: true},
+	ActionBlockAll:           {SetsState: true, TakesSources: true},
+	ActionUnblockAll:         {SetsState: true, TakesSources: true},
+	ActionPromote:            {SetsState: true, TakesIdentity: true, TakesRights: true},
+	ActionDemote:             {SetsState: true, TakesIdentity: true, TakesRights: true},
+	ActionAdmit:              {SetsState: true, TakesIdentity: true},
+	ActionAdmitAll:           {SetsState: true},
+	ActionRaiseHand:          {SetsState: true, TakesIdentity: true, AllowsOwnEntry: true},
+	ActionLowerHand:          {SetsState: true, TakesIdentity: true, AllowsOwnEntry: true},
+	ActionLowerAllHands:      {SetsState: true},
+	ActionSetAttributes:      {SetsState: true, TakesIdentity: true, AllowsOwnEntry: true, MaxAttributeBytes: MaxMemberAttributeBytes},
+	ActionSetRoomAttributes:  {SetsState: true, MaxAttributeBytes: MaxRoomAttributeBytes},
+	ActionLock:               {SetsState: true},
+	ActionUnlock:             {SetsState: true},
+	ActionEnableWaitingRoom:  {SetsState: true},
+	ActionDisableWaitingRoom: {SetsState: true},
+}
+
+// ListActions returns every CommandAction, in name order.
+func ListActions() []CommandAction { return slices.Sorted(maps.Keys(actionSpecs)) }
+
+// GetSpec returns the zero value for an unknown action.
+func (a CommandAction) GetSpec() ActionSpec { return actionSpecs[a] }
 
 // Command acts on the room or on a member. The client sends it while its latest Joined is not provisional,
 // and repeats it after each such Joined until the CommandResult arrives.
@@ -36,14 +110,18 @@ type Command struct {
 	Sequence uint32        `json:"sequence"`
 	Action   CommandAction `json:"action"`
 	// Identity is that of the member to change.
-	Identity string     `json:"identity,omitempty"`
-	Sources  Publishing `json:"sources,omitzero"`
+	Identity   string     `json:"identity,omitempty"`
+	Sources    Publishing `json:"sources,omitzero"`
+	Rights     Rights     `json:"rights,omitzero"`
+	Attributes Attributes `json:"attributes,omitzero"`
 }
 
 // CommandResult answers the Command with Sequence. Without an Error, the command is stored.
 type CommandResult struct {
 	Sequence uint32 `json:"sequence"`
 	Enforcement
+	// Token answers ActionInvite.
+	Token string `json:"token,omitempty"`
 	// Error with ErrorUnavailable means that the command may still take effect.
 	Error *Error `json:"error,omitempty"`
 }
@@ -56,29 +134,46 @@ type Enforcement struct {
 	Pending []string `json:"pending,omitzero"`
 }
 
+// NeedsHostRight reports whether the command acts on anything but its sender's entry.
+func (c *Command) NeedsHostRight() bool {
+	return c.Identity != "" || !c.Action.GetSpec().AllowsOwnEntry
+}
+
+// MustFollow reports whether a client must hold the command until earlier has a result, so that they take effect in order.
+func (c *Command) MustFollow(earlier *Command) bool {
+	return c.Action.GetSpec().SetsState && earlier.Action.GetSpec().SetsState &&
+		(c.Identity == earlier.Identity || c.Identity == "" || earlier.Identity == "")
+}
+
 // Validate returns an Error unless the command has a known Action, and exactly the parameters that it takes.
 func (c *Command) Validate() *Error {
-	var takesIdentity, takesSources bool
-	switch c.Action {
-	case ActionMute:
-		takesIdentity, takesSources = true, true
-	case ActionMuteAll:
-		takesSources = true
-	case ActionRemove:
-		takesIdentity = true
-	case ActionEnd:
-	default:
-		message := fmt.Sprintf("command.action is %.32q, expected mute, mute-all, remove or end", c.Action)
-		return &Error{Code: ErrorBadRequest, Message: message}
-	}
-	if len(c.Identity) > MaxNameBytes {
-		message := fmt.Sprintf("command.identity has %d bytes, the limit is %d", len(c.Identity), MaxNameBytes)
-		return &Error{Code: ErrorTooLarge, Message: message}
+	spec, isKnown := actionSpecs[c.Action]
+	switch {
+	case !isKnown:
+		return &Error{Code: ErrorBadRequest, Message: fmt.Sprintf("command.action is %.32q, expected one of %s", c.Action, ListActions())}
+	case len(c.Identity) > MaxNameBytes:
+		return &Error{Code: ErrorTooLarge, Message: fmt.Sprintf("command.identity has %d bytes, the limit is %d", len(c.Identity), MaxNameBytes)}
+	case c.Action == ActionDemote && c.Rights.CanSubscribe:
+		// No acknowledgement would prove that a lost node has stopped sending to the member.
+		return &Error{Code: ErrorBadRequest, Message: "command demote cannot remove the subscribe right; use remove"}
 	}
 	return cmp.Or(
 		c.checkParameter("sequence", c.Sequence != 0, true),
-		c.checkParameter("identity", c.Identity != "", takesIdentity),
-		c.checkParameter("sources", c.Sources != Publishing{}, takesSources))
+		c.checkParameter("identity", c.Identity != "" || spec.AllowsOwnEntry, spec.TakesIdentity),
+		c.checkParameter("sources", c.Sources != Publishing{}, spec.TakesSources),
+		c.checkParameter("rights", c.Rights.HasAny(), spec.TakesRights),
+		c.checkParameter("attributes", c.Attributes != "", spec.MaxAttributeBytes > 0),
+		c.checkAttributes(spec.MaxAttributeBytes))
+}
+
+func (c *Command) checkAttributes(maxBytes int) *Error {
+	if refusal := c.Attributes.CheckSize(maxBytes); refusal != nil || c.Attributes == "" {
+		return refusal
+	}
+	if _, err := ParseAttributes(string(c.Attributes)); err != nil {
+		return &Error{Code: ErrorBadRequest, Message: err.Error()}
+	}
+	return nil
 }
 
 func (c *Command) checkParameter(name string, isSet, isExpected bool) *Error {

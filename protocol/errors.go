@@ -13,6 +13,8 @@ const (
 	ErrorInvalidToken ErrorCode = "invalid-token"
 	ErrorTokenExpired ErrorCode = "token-expired"
 	ErrorForbidden    ErrorCode = "forbidden"
+	// ErrorRoomLocked refuses a join because of RoomState.IsLocked.
+	ErrorRoomLocked ErrorCode = "room-locked"
 	// ErrorNotFound refuses a server API request for an absent room, member or node.
 	ErrorNotFound ErrorCode = "not-found"
 	// ErrorNoCapacity refuses a join because the cluster or the room's node is full.

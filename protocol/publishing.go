@@ -10,6 +10,12 @@ func (p Publishing) Subtract(other Publishing) Publishing {
 	return Publishing{p.Microphone && !other.Microphone, p.Camera && !other.Camera, p.Screen && !other.Screen}
 }
 
+// GetAllSources returns the Publishing with every source on.
+func GetAllSources() Publishing { return Publishing{true, true, true} }
+
+// Intersect returns the sources that are on in both p and other.
+func (p Publishing) Intersect(other Publishing) Publishing { return p.Subtract(p.Subtract(other)) }
+
 // SourceVersions holds one roster version for each source.
 type SourceVersions struct {
 	Microphone uint64 `json:"microphone,omitempty"`

@@ -1,6 +1,9 @@
 package protocol
 
-import "fmt"
+import (
+	"fmt"
+	"strings"
+)
 
 // MemberID identifies one roster entry of a room. It is never 0. RTP packets
 // name their source by it, as the CSRC.
@@ -11,12 +14,40 @@ type Rights struct {
 	CanPublish   bool `json:"publish"`
 	CanSubscribe bool `json:"subscribe"`
 	CanSendData  bool `json:"data"`
-	// IsHost permits each Command.
+	// IsHost permits the commands that act on the room or on other members.
 	IsHost bool `json:"host,omitempty"`
 }
 
 // HasAny reports whether some right is set. A member without any receives nothing of the meeting.
 func (r Rights) HasAny() bool { return r != Rights{} }
+
+// Union returns the rights that are set in r or in other.
+func (r Rights) Union(other Rights) Rights {
+	return Rights{r.CanPublish || other.CanPublish, r.CanSubscribe || other.CanSubscribe, r.CanSendData || other.CanSendData, r.IsHost || other.IsHost}
+}
+
+// Subtract returns the rights that are set in r and not in other.
+func (r Rights) Subtract(other Rights) Rights {
+	return Rights{r.CanPublish && !other.CanPublish, r.CanSubscribe && !other.CanSubscribe, r.CanSendData && !other.CanSendData, r.IsHost && !other.IsHost}
+}
+
+// ParseRights returns the rights with names, which are those of their JSON fields in any case.
+func ParseRights(names []string) (rights Rights, err error) {
+	fields := map[string]*bool{"publish": &rights.CanPublish, "subscribe": &rights.CanSubscribe, "data": &rights.CanSendData, "host": &rights.IsHost}
+	for _, name := range names {
+		field := fields[strings.ToLower(strings.TrimSpace(name))]
+		if field == nil {
+			return Rights{}, fmt.Errorf("rights has %q, expected publish, subscribe, data or host", name)
+		}
+		*field = true
+	}
+	return rights, nil
+}
+
+// GetDefaultRights returns every right except IsHost.
+func GetDefaultRights() Rights {
+	return Rights{CanPublish: true, CanSubscribe: true, CanSendData: true}
+}
 
 // Publishing lists the sources that a member has turned on.
 type Publishing struct {
@@ -32,6 +63,34 @@ type Member struct {
 	Identity   string     `json:"identity"`
 	Name       string     `json:"name,omitempty"`
 	Publishing Publishing `json:"publishing"`
+	// IsHost and MissingRights are the member's difference from GetDefaultRights, so that they cost most entries nothing.
+	IsHost        bool   `json:"host,omitempty"`
+	MissingRights Rights `json:"missingRights,omitzero"`
+	// IsWaiting means that the member is in the waiting room. Its rights apply from its admission.
+	IsWaiting bool `json:"waiting,omitempty"`
+	// BlockedSources are those that the member cannot turn on.
+	BlockedSources Publishing `json:"blockedSources,omitzero"`
+	// HandVersion is the roster version at which the member raised its hand, or 0 if that is down.
+	HandVersion uint64     `json:"handVersion,omitempty"`
+	Attributes  Attributes `json:"attributes,omitzero"`
+}
+
+// GetListedRights returns the rights that the entry shows.
+func (m Member) GetListedRights() Rights {
+	return GetDefaultRights().Subtract(m.MissingRights).Union(Rights{IsHost: m.IsHost})
+}
+
+// RoomState is what hosts and the server API have set for the present meeting.
+type RoomState struct {
+	// Version is the roster version of the latest change, or 0 if there was none.
+	Version uint64 `json:"version,omitempty"`
+	// IsLocked refuses each join, except those of hosts and of identities that return.
+	IsLocked bool `json:"locked,omitempty"`
+	// HasWaitingRoom makes such a join wait for its admission.
+	HasWaitingRoom bool `json:"waitingRoom,omitempty"`
+	// BlockedSources are blocked for each member who joins, except a host.
+	BlockedSources Publishing `json:"blockedSources,omitzero"`
+	Attributes     Attributes `json:"attributes,omitzero"`
 }
 
 // ChangeKind is the type of a RosterChange.
@@ -69,6 +128,8 @@ type RosterChange struct {
 	Kind    ChangeKind  `json:"kind"`
 	Member  Member      `json:"member"`
 	Reason  LeaveReason `json:"reason,omitempty"`
+	// Room, unless it is zero, is the room's new state. Such a change is an update that leaves Member as it was.
+	Room RoomState `json:"room,omitzero"`
 }
 
 // RosterChanges carries changes in version order. A client skips versions that

@@ -14,6 +14,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/ops/admin"
+	"github.com/curvato/steadycall/protocol"
 )
 
 // adminOptions are the flags of one subcommand of admin.
@@ -42,11 +43,47 @@ func newAdminCommand() *cobra.Command {
 		newOperationCommand("remove ROOM IDENTITY", "Remove a member, who cannot resume", admin.WriteConfirmation[wire.Enforcement]),
 		newOperationCommand("end ROOM", "Remove every member of a room", admin.WriteConfirmation[wire.Enforcement]),
 		newOperationCommand("drain NODE", "Move a node's calls to other nodes; it takes no new ones until it restarts", admin.WriteConfirmation[struct{}]),
+		newSendDataCommand(),
 		newRetireCommand(),
 		newOperationCommand("generation", "Show the store's generation, and the nodes that are lost or awaited", admin.WriteGeneration),
 		newOperationCommand("open-generation", "Assert that every node which has not reported since a loss of the store has ended", admin.WriteGeneration),
 		newOperationCommand("accept-earlier-tokens", "Accept access tokens from before the latest loss of the store, revoked ones included", admin.WriteGeneration),
 	)
+	for action, summary := range actionSummaries {
+		usage := string(action) + " " + strings.ToUpper(strings.Join(admin.ListCommandParameters(action), " "))
+		command.AddCommand(newOperationCommand(usage, summary, admin.WriteConfirmation[wire.Enforcement]))
+	}
+	return command
+}
+
+var actionSummaries = map[protocol.CommandAction]string{
+	protocol.ActionBlock:              "Turn off a member's sources, and keep them off",
+	protocol.ActionUnblock:            "Let a member turn those sources on again",
+	protocol.ActionBlockAll:           "Block sources of every member but the hosts, and of those who join later",
+	protocol.ActionUnblockAll:         "End every block of those sources",
+	protocol.ActionPromote:            "Give a member rights: any of publish,subscribe,data,host",
+	protocol.ActionDemote:             "Take rights from a member: any of publish,data,host",
+	protocol.ActionAdmit:              "Admit a member from the waiting room",
+	protocol.ActionAdmitAll:           "Admit every member from the waiting room",
+	protocol.ActionRaiseHand:          "Raise a member's hand",
+	protocol.ActionLowerHand:          "Lower a member's hand",
+	protocol.ActionLowerAllHands:      "Lower every hand",
+	protocol.ActionSetAttributes:      "Change a member's attributes by a JSON object; an empty value deletes its key",
+	protocol.ActionSetRoomAttributes:  "Change the room's attributes in the same way",
+	protocol.ActionLock:               "Refuse new members, except hosts",
+	protocol.ActionUnlock:             "Accept new members again",
+	protocol.ActionEnableWaitingRoom:  "Make new members wait for their admission, except hosts",
+	protocol.ActionDisableWaitingRoom: "Let new members in directly",
+}
+
+func newSendDataCommand() *cobra.Command {
+	command := newOperationCommand("send-data ROOM TEXT", "Send a data message to a room's members", admin.WriteConfirmation[struct{}])
+	identity := command.Flags().String("identity", "", "Send it only to the member with this identity.")
+	topic := command.Flags().String("topic", "", "Topic of the message. The meeting page shows the topic chat.")
+	callOperation := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return callOperation(command, append(arguments, *identity, *topic))
+	}
 	return command
 }
 

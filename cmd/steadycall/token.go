@@ -80,15 +80,9 @@ func (o *tokenOptions) mintToken(keyring *protocol.Keyring) (string, error) {
 			return "", fmt.Errorf("--url has %q, expected an http or https URL with a host and no query, such as https://meet.example.com", text)
 		}
 	}
-	rights := &o.claims.Rights
-	for _, name := range o.rights {
-		right := map[string]*bool{
-			"publish": &rights.CanPublish, "subscribe": &rights.CanSubscribe, "data": &rights.CanSendData, "host": &rights.IsHost,
-		}[strings.ToLower(strings.TrimSpace(name))]
-		if right == nil {
-			return "", fmt.Errorf("--rights has %q, expected publish, subscribe, data or host", name)
-		}
-		*right = true
+	var err error
+	if o.claims.Rights, err = protocol.ParseRights(o.rights); err != nil {
+		return "", fmt.Errorf("--%w", err)
 	}
 	token, err := keyring.SignAccessToken(o.claims, expiry)
 	if err == nil && len(o.gatewayURLs) > 0 {

@@ -148,6 +148,7 @@ func (g *Gateway) callForRoom(request wire.AdminRequest, done func(wire.AdminRep
 			err = cmp.Or(err, check())
 		}
 		request.RosterVersion, request.WasEmpty = header.Version, header.MemberCount == 0
+		request.DataIndex = header.Messages.LastIndex
 		switch {
 		case err != nil:
 			done(wire.AdminReply{Error: err})

@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
@@ -20,8 +22,8 @@ var adminActions = map[protocol.CommandAction]wire.AdminAction{
 
 // commandState is a connection's part in its member's commands.
 type commandState struct {
-	// isHost is from the latest Joined. It allows a quick refusal; the room's owner checks the right again.
-	isHost           bool
+	// mayBeHost is from the latest Joined. It allows a quick refusal; the room's owner checks the right again.
+	mayBeHost        bool
 	limiter          wire.RateLimiter
 	pendingSequences []uint32
 }
@@ -37,18 +39,70 @@ func (c *Connection) handleCommand(command protocol.Command) {
 		return
 	}
 	state.pendingSequences = append(state.pendingSequences, command.Sequence)
-	request := wire.AdminRequest{
-		Action: adminActions[command.Action], Room: c.state.Room, Identity: command.Identity, Sources: command.Sources,
-		Command:   roster.CommandID{SenderID: c.state.Member.ID, Command: command},
-		RequestID: c.state.Member.RequestID,
-	}
-	c.gateway.callForRoom(request, keepEnforcement(func(enforcement wire.Enforcement, err *protocol.Error) {
-		c.gateway.config.Logger.Info("host command", "room", request.Room, "senderId", request.Command.SenderID,
-			"action", command.Action, "identity", command.Identity, "stored", err == nil, "enforced", enforcement.IsEnforced)
+	request := newCommandRequest(c.state.Room, roster.CommandID{SenderID: c.state.Member.ID, Command: command})
+	request.RequestID = c.state.Member.RequestID
+	// A token from before the owner's check of the right is void after any loss of the store that the check has missed.
+	issueTime := c.gateway.loop.GetWallTime().ToStandard()
+	c.gateway.callForRoom(request, func(reply wire.AdminReply) {
+		result := protocol.CommandResult{Sequence: command.Sequence, Error: reply.Error}
+		if reply.Enforcement != nil {
+			result.Enforcement = *reply.Enforcement
+		} else if reply.Error == nil {
+			result.Token, result.IsEnforced = c.gateway.signInvitation(request.Room, reply.SenderRights, issueTime), true
+		}
+		if command.NeedsHostRight() {
+			c.gateway.config.Logger.Info("host command", "room", request.Room, "senderId", request.Command.SenderID,
+				"action", command.Action, "identity", command.Identity, "stored", reply.Error == nil, "enforced", result.IsEnforced)
+		}
 		index := slices.Index(state.pendingSequences, command.Sequence)
 		state.pendingSequences = slices.Delete(state.pendingSequences, index, index+1)
-		c.sendCommandResult(protocol.CommandResult{Sequence: command.Sequence, Enforcement: enforcement, Error: err})
-	}))
+		c.sendCommandResult(result)
+	})
+}
+
+func newCommandRequest(room string, id roster.CommandID) wire.AdminRequest {
+	return wire.AdminRequest{
+		Action: cmp.Or(adminActions[id.Command.Action], wire.AdminRunCommand), Room: room,
+		Identity: id.Command.Identity, Sources: id.Command.Sources, Command: id,
+	}
+}
+
+// RunCommand runs a command of the server API. Its action must set state, and its Sequence is ignored.
+func (g *Gateway) RunCommand(room string, command protocol.Command, done RestrictionCallback, preconditions ...Precondition) {
+	command.Sequence = 1
+	refusal := command.Validate()
+	if refusal == nil && (!command.Action.GetSpec().SetsState || !command.NeedsHostRight()) {
+		refusal = newBadRequest("command %s with identity %q is not an operation of the server API", command.Action, command.Identity)
+	}
+	if refusal != nil {
+		done(wire.Enforcement{}, refusal)
+		return
+	}
+	g.callForRoom(newCommandRequest(room, roster.CommandID{CallID: g.allocateID(), Command: command}), keepEnforcement(done), preconditions...)
+}
+
+// SendData delivers text once to the member with identity, or to every member if that is empty. done follows the commit.
+func (g *Gateway) SendData(room, identity, topic, text string, done func(*protocol.Error), preconditions ...Precondition) {
+	data := protocol.Data{Sequence: 1, Topic: topic, Text: text, RequestID: fmt.Sprintf("%016x", g.allocateID())}
+	refusal := validateData(&data)
+	if refusal == nil && (!utf8.ValidString(text) || !utf8.ValidString(topic)) {
+		refusal = newBadRequest("text or topic is not valid UTF-8")
+	}
+	if refusal != nil {
+		done(refusal)
+		return
+	}
+	g.callForRoom(wire.AdminRequest{Action: wire.AdminSendData, Room: room, Identity: identity, Data: data}, keepError(done), preconditions...)
+}
+
+// signInvitation returns an access token for a new identity, with hostRights except IsHost.
+func (g *Gateway) signInvitation(room string, hostRights protocol.Rights, issueTime time.Time) string {
+	claims := protocol.AccessClaims{
+		Room: room, Identity: fmt.Sprintf("guest-%016x", g.config.Random.Uint64()), Rights: hostRights.Subtract(protocol.Rights{IsHost: true}),
+	}
+	// The room's name has passed the same validation in the host's token.
+	token, _ := g.config.Keyring.SignAccessTokenAt(claims, issueTime, issueTime.Add(protocol.InvitationLifetime))
+	return token
 }
 
 // admitCommand charges command to the connection's limit, or returns its refusal.
@@ -59,7 +113,7 @@ func (c *Connection) admitCommand(command *protocol.Command) *protocol.Error {
 	case !c.state.WasConfirmed:
 		// A provisional Joined may have accepted a void resume token.
 		return newUnavailable("a command needs a joined that is not provisional")
-	case !c.commands.isHost:
+	case !c.commands.mayBeHost && command.NeedsHostRight():
 		return wire.NewHostRightError()
 	case c.commands.limiter.ChargeUnits(c.gateway.loop.Now(), commandUnits, protocol.MaxPendingCommands*commandUnits) != nil:
 		return &protocol.Error{

@@ -23,7 +23,7 @@ func parseMessage(text []byte) (protocol.ClientMessage, *protocol.Error) {
 	}
 	if count := countRequests(&message); count != 1 {
 		return protocol.ClientMessage{}, newBadRequest("message has %d known keys, expected exactly 1 of "+
-			"join, resume, answer, rejoin, update, subscribe, data, command, sync, applied, leave and ping", count)
+			"join, resume, answer, rejoin, update, subscribe, data, command, reaction, sync, applied, leave and ping", count)
 	}
 	switch {
 	case message.Join != nil:
@@ -32,6 +32,8 @@ func parseMessage(text []byte) (protocol.ClientMessage, *protocol.Error) {
 		return message, message.Subscribe.Validate()
 	case message.Data != nil:
 		return message, validateData(message.Data)
+	case message.Reaction != nil:
+		return message, message.Reaction.Validate()
 	}
 	return message, nil
 }
@@ -39,7 +41,7 @@ func parseMessage(text []byte) (protocol.ClientMessage, *protocol.Error) {
 func countRequests(m *protocol.ClientMessage) (count int) {
 	for _, isPresent := range [...]bool{
 		m.Join != nil, m.Resume != nil, m.Answer != nil, m.Rejoin != nil, m.Update != nil,
-		m.Subscribe != nil, m.Data != nil, m.Command != nil, m.Sync != nil, m.Applied != nil, m.Leave != nil, m.Ping != nil,
+		m.Subscribe != nil, m.Data != nil, m.Command != nil, m.Reaction != nil, m.Sync != nil, m.Applied != nil, m.Leave != nil, m.Ping != nil,
 	} {
 		if isPresent {
 			count++

@@ -11,23 +11,23 @@ import (
 // pendingCommand is repeated after each confirmed Joined, until its result or its timeout.
 type pendingCommand struct {
 	command protocol.Command
-	done    func(protocol.Enforcement, error)
+	done    func(protocol.CommandResult, error)
 	timer   *eventloop.Timer
 	isSent  bool
 }
 
 // SendCommand numbers and sends command, and calls done exactly once. Its error is ErrClosed or a *protocol.Error.
-func (c *Client) SendCommand(command protocol.Command, done func(protocol.Enforcement, error)) {
+func (c *Client) SendCommand(command protocol.Command, done func(protocol.CommandResult, error)) {
 	r := &c.requests
 	command.Sequence = r.commandSequence + 1
 	switch refusal := command.Validate(); {
 	case c.isClosed || r.isLeaving:
-		done(protocol.Enforcement{}, ErrClosed)
+		done(protocol.CommandResult{}, ErrClosed)
 	case refusal != nil:
-		done(protocol.Enforcement{}, refusal)
+		done(protocol.CommandResult{}, refusal)
 	case len(r.pendingCommands) >= protocol.MaxPendingCommands:
 		message := fmt.Sprintf("%d commands have no result yet", len(r.pendingCommands))
-		done(protocol.Enforcement{}, &protocol.Error{Code: protocol.ErrorRateLimited, Message: message})
+		done(protocol.CommandResult{}, &protocol.Error{Code: protocol.ErrorRateLimited, Message: message})
 	default:
 		r.commandSequence++
 		timer := c.loop.RunAfter(protocol.CommandTimeout, func() {
@@ -43,8 +43,10 @@ func (c *Client) SendCommand(command protocol.Command, done func(protocol.Enforc
 
 // takeUnsentCommand returns nil if no command can be sent now.
 func (c *Client) takeUnsentCommand() *protocol.ClientMessage {
-	for _, pending := range c.requests.pendingCommands {
-		if !pending.isSent && !c.isProvisional {
+	commands := c.requests.pendingCommands
+	for index, pending := range commands {
+		isHeld := slices.ContainsFunc(commands[:index], func(earlier *pendingCommand) bool { return pending.command.MustFollow(&earlier.command) })
+		if !pending.isSent && !c.isProvisional && !isHeld {
 			pending.isSent = true
 			return &protocol.ClientMessage{Command: &pending.command}
 		}
@@ -61,9 +63,12 @@ func (c *Client) handleCommandResult(result *protocol.CommandResult) {
 	pending := r.pendingCommands[index]
 	r.pendingCommands = slices.Delete(r.pendingCommands, index, index+1)
 	if pending.timer.Stop(); result.Error != nil {
-		pending.done(protocol.Enforcement{}, result.Error)
+		pending.done(protocol.CommandResult{}, result.Error)
 	} else {
-		pending.done(result.Enforcement, nil)
+		pending.done(*result, nil)
+	}
+	if !c.isClosed {
+		c.flushRequests()
 	}
 }
 
@@ -74,9 +79,30 @@ func (c *Client) finishCommands(cause *protocol.Error) {
 	for _, pending := range commands {
 		pending.timer.Stop()
 		if pending.command.Action == protocol.ActionEnd && cause != nil && cause.LeaveReason == protocol.LeaveRoomEnded {
-			pending.done(protocol.Enforcement{}, nil)
+			pending.done(protocol.CommandResult{}, nil)
 		} else {
-			pending.done(protocol.Enforcement{}, ErrClosed)
+			pending.done(protocol.CommandResult{}, ErrClosed)
 		}
 	}
+}
+
+// SendReaction sends a reaction of kind at most once. It drops it while the client is disconnected.
+func (c *Client) SendReaction(kind string) error {
+	r, reaction, now := &c.requests, &protocol.Reaction{Kind: kind}, c.loop.Now()
+	refillTime := max(r.reactionRefillTime, now).Add(protocol.ReactionInterval)
+	switch refusal := reaction.Validate(); {
+	case c.isClosed || r.isLeaving:
+		return ErrClosed
+	case refusal != nil:
+		return refusal
+	case !c.rights.CanSendData:
+		return &protocol.Error{Code: protocol.ErrorForbidden, Message: "a reaction needs a completed join with the data right"}
+	case refillTime.Sub(now) > protocol.MaxReactionBurst*protocol.ReactionInterval:
+		message := fmt.Sprintf("reactions exceed one each %s with bursts of %d", protocol.ReactionInterval, protocol.MaxReactionBurst)
+		return &protocol.Error{Code: protocol.ErrorRateLimited, Message: message}
+	}
+	if r.reactionRefillTime = refillTime; c.signalling.isAttached {
+		c.sendRequest(&protocol.ClientMessage{Reaction: reaction}, 1)
+	}
+	return nil
 }

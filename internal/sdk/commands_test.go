@@ -16,7 +16,7 @@ func countSentCommands(f *fixture) int {
 func TestCommandIsRepeatedOnlyAfterAConfirmedJoined(t *testing.T) {
 	f := newJoinedFixture(t)
 	var results []protocol.Enforcement
-	f.client.SendCommand(removeCommand, func(enforcement protocol.Enforcement, _ error) { results = append(results, enforcement) })
+	f.client.SendCommand(removeCommand, func(result protocol.CommandResult, _ error) { results = append(results, result.Enforcement) })
 	expectEqual(t, "commands on the first connection", 1, countSentCommands(f))
 	f.reconnect()
 	f.receive(protocol.ServerMessage{Joined: &protocol.Joined{MemberID: ownID, RosterVersion: 2, IsProvisional: true}})
@@ -36,7 +36,7 @@ func TestEveryCommandEndsWithoutAServer(t *testing.T) {
 	f := newJoinedFixture(t)
 	counts := map[protocol.ErrorCode]int{}
 	for range protocol.MaxPendingCommands + 1 {
-		f.client.SendCommand(removeCommand, func(_ protocol.Enforcement, err error) {
+		f.client.SendCommand(removeCommand, func(_ protocol.CommandResult, err error) {
 			refusal, _ := errors.AsType[*protocol.Error](err)
 			counts[refusal.Code]++
 		})
@@ -46,7 +46,36 @@ func TestEveryCommandEndsWithoutAServer(t *testing.T) {
 	expectEqual(t, "timeouts", protocol.MaxPendingCommands, counts[protocol.ErrorUnavailable])
 
 	var endErr error
-	f.client.SendCommand(protocol.Command{Action: protocol.ActionEnd}, func(_ protocol.Enforcement, err error) { endErr = err })
+	f.client.SendCommand(protocol.Command{Action: protocol.ActionEnd}, func(_ protocol.CommandResult, err error) { endErr = err })
 	f.client.Close()
 	expectEqual(t, "error of an end after Close", ErrClosed, endErr)
+}
+
+func TestCommandsThatUndoEachOtherAreSentInTurn(t *testing.T) {
+	f := newJoinedFixture(t)
+	for _, action := range []protocol.CommandAction{protocol.ActionLock, protocol.ActionUnlock, protocol.ActionInvite} {
+		f.client.SendCommand(protocol.Command{Action: action}, func(protocol.CommandResult, error) {})
+	}
+	expectEqual(t, "commands before the first result", 2, countSentCommands(f))
+	f.receive(protocol.ServerMessage{CommandResult: &protocol.CommandResult{Sequence: 1}})
+	expectEqual(t, "commands after it", 3, countSentCommands(f))
+}
+
+func TestBlockedSourceCannotBeTurnedOn(t *testing.T) {
+	f := newJoinedFixture(t)
+	_, version := f.client.GetRoster()
+	f.receive(protocol.ServerMessage{Roster: &protocol.RosterChanges{Changes: []protocol.RosterChange{{
+		Version: version + 1, Kind: protocol.ChangeUpdate,
+		Member: protocol.Member{ID: ownID, BlockedSources: protocol.Publishing{Microphone: true}},
+	}}}})
+	f.client.SetPublishing(protocol.Publishing{Microphone: true, Camera: true})
+	expectEqual(t, "sources", protocol.Publishing{Camera: true}, f.client.publishing)
+}
+
+func TestLossOfTheDataRightDiscardsPendingMessages(t *testing.T) {
+	f := newJoinedFixture(t)
+	expectEqual(t, "error of SendData", nil, f.client.SendData("", "late", nil))
+	f.receive(protocol.ServerMessage{Joined: &protocol.Joined{MemberID: ownID, RosterVersion: 2, Rights: protocol.Rights{CanSubscribe: true}}})
+	f.client.Leave()
+	expectEqual(t, "leaves", 1, len(getSent(f, func(message *protocol.ClientMessage) *protocol.Leave { return message.Leave })))
 }

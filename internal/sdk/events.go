@@ -38,11 +38,21 @@ type Refused struct {
 // RosterChanged reports one applied change. Versions are consecutive.
 type RosterChanged struct{ Change protocol.RosterChange }
 
-// RosterReplaced reports a new snapshot, after an absence so long that the server no longer has the missed changes.
+// RosterReplaced reports a new snapshot, after an absence so long that the server no longer has the missed changes,
+// or after an admission.
 type RosterReplaced struct {
 	Members       []protocol.Member
 	RosterVersion uint64
 }
+
+// RoomStateChanged reports a new state of the room. It follows Joined unless the state is zero.
+type RoomStateChanged struct{ State protocol.RoomState }
+
+// RightsChanged reports a promotion, demotion or admission of this member.
+type RightsChanged struct{ Rights protocol.Rights }
+
+// ReactionsReceived reports the room's latest reactions, this member's included.
+type ReactionsReceived struct{ Counts []protocol.ReactionCount }
 
 // UpdateRequested reports a call of SetPublishing.
 type UpdateRequested struct{ Update protocol.Update }
@@ -77,7 +87,7 @@ type DataReceived struct{ Data protocol.Data }
 // DataLost reports that data messages for this member may be missing at this point, and cannot be replayed.
 type DataLost struct{}
 
-// DataUnconfirmed precedes Closed if the server has not acknowledged Messages. Their recipients may not have them.
+// DataUnconfirmed precedes Closed, or the loss of the data right, if the server has not acknowledged Messages. Their recipients may not have them.
 type DataUnconfirmed struct{ Messages []protocol.Data }
 
 // SessionStarted reports the first offer of a media session. The previous session has ended.
@@ -156,6 +166,9 @@ func (JoinRequested) isEvent()     {}
 func (Joined) isEvent()            {}
 func (Refused) isEvent()           {}
 func (RosterChanged) isEvent()     {}
+func (RoomStateChanged) isEvent()  {}
+func (RightsChanged) isEvent()     {}
+func (ReactionsReceived) isEvent() {}
 func (RosterReplaced) isEvent()    {}
 func (UpdateRequested) isEvent()   {}
 func (LeaveRequested) isEvent()    {}

@@ -6,11 +6,16 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-// SetPublishing turns sources on and off. Acknowledged follows the commit.
+// SetPublishing turns sources on and off, except those that a host has forbidden. Acknowledged follows the commit.
 func (c *Client) SetPublishing(publishing protocol.Publishing) {
 	requests := &c.requests
 	if c.isClosed || requests.isLeaving {
 		return
+	}
+	// A lost node may lack the block or demotion that this client has acknowledged.
+	own, _ := c.getOwnMember()
+	if publishing = publishing.Subtract(own.BlockedSources); c.hasLostPublishRight {
+		publishing = protocol.Publishing{}
 	}
 	enabled := publishing.Subtract(c.publishing)
 	requests.requestVersions.SetVersion(enabled, c.roster.version)
@@ -31,12 +36,17 @@ func (c *Client) restorePublishing() {
 	}
 }
 
-func (c *Client) getCommittedPublishing() (publishing protocol.Publishing, isListed bool) {
+func (c *Client) getOwnMember() (member protocol.Member, isListed bool) {
 	index := slices.IndexFunc(c.roster.members, func(member protocol.Member) bool { return member.ID == c.memberID })
 	if index < 0 {
-		return protocol.Publishing{}, false
+		return protocol.Member{}, false
 	}
-	return c.roster.members[index].Publishing, true
+	return c.roster.members[index], true
+}
+
+func (c *Client) getCommittedPublishing() (publishing protocol.Publishing, isListed bool) {
+	member, isListed := c.getOwnMember()
+	return member.Publishing, isListed
 }
 
 func (c *Client) requestUpdate() {

@@ -66,6 +66,9 @@ func (c *Client) handleRosterChanges(changes []protocol.RosterChange) {
 			c.applyMutes()
 		}
 		c.emit(RosterChanged{Change: change})
+		if change.Room != (protocol.RoomState{}) {
+			c.setRoomState(change.Room)
+		}
 		if change.Kind == protocol.ChangeLeave {
 			c.handleMemberLeft(change)
 		}

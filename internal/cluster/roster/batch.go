@@ -74,8 +74,12 @@ func (w *Writer) buildBatch() *batch {
 func (w *Writer) buildHeader(changes []Change) Header {
 	header := w.stagedHeader
 	header.Version, header.MemberCount = w.Committed.version+uint64(len(changes)), w.Committed.GetMemberCount()
+	header.Meeting = w.Committed.meeting
 	for _, change := range changes {
 		header.MemberCount += change.GetMemberCountDelta()
+		if change.Meeting != nil {
+			header.Meeting = *change.Meeting
+		}
 	}
 	if w.BuildExposure != nil {
 		header.Exposure = w.BuildExposure(header.ListStandbys(), changes)

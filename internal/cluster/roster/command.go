@@ -2,9 +2,11 @@ package roster
 
 import "github.com/curvato/steadycall/protocol"
 
-// CommandID identifies a member's command within a room. It is zero for any other cause of a change.
+// CommandID identifies a command within a room. It is zero for any other cause of a change.
 type CommandID struct {
 	SenderID protocol.MemberID `json:"sender"`
+	// CallID replaces SenderID in a command of the server API.
+	CallID uint64 `json:"call,omitzero"`
 	// Command is whole, so that a different one with a used Sequence is not taken for a repetition.
 	Command protocol.Command `json:"request"`
 }

@@ -14,9 +14,17 @@ func (r Record) ApplyMute(sources protocol.Publishing, version uint64) Record {
 func (r Record) ApplyUpdate(update protocol.Update) Record {
 	if update.Sequence > r.UpdateSequence {
 		r.UpdateSequence = update.Sequence
-		r.setSources(update.Publishing, r.MuteVersions.GetLaterSources(*update.RequestVersions))
+		r.setSources(update.Publishing, r.MuteVersions.GetLaterSources(*update.RequestVersions).Union(r.GetForbiddenSources()))
 	}
 	return r
+}
+
+// GetForbiddenSources returns those that a host or the waiting room keeps the member from turning on.
+func (r Record) GetForbiddenSources() protocol.Publishing {
+	if r.IsWaiting || r.DemotedRights.CanPublish {
+		return protocol.GetAllSources()
+	}
+	return r.BlockedSources
 }
 
 // GetRequestedSources returns the sources that are on in the member's latest update or join.

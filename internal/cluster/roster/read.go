@@ -23,6 +23,7 @@ type Committed struct {
 	// Generation is the store's. Only a gateway sets it.
 	Generation string
 	Version    uint64
+	RoomState  protocol.RoomState
 	// Members is in ID order, which is join order.
 	Members []protocol.Member
 	// Changes is the log in version order. It covers at least Retention.
@@ -63,7 +64,7 @@ func ParseCommitted(result store.Result) (Committed, error) {
 }
 
 func (c *Copy) toCommitted() Committed {
-	committed := Committed{Version: c.Header.Version, Members: make([]protocol.Member, len(c.Members)), Changes: ToProtocol(c.Log)}
+	committed := Committed{Version: c.Header.Version, RoomState: c.Header.Meeting.RoomState, Members: make([]protocol.Member, len(c.Members)), Changes: ToProtocol(c.Log)}
 	for index := range c.Members {
 		committed.Members[index] = c.Members[index].Member
 	}

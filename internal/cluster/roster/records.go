@@ -66,6 +66,8 @@ type Header struct {
 	// DroppedHolders has at most one element for each address. The slice is immutable.
 	DroppedHolders []DroppedHolder `json:"droppedHolders,omitempty"`
 	Span           Span            `json:"span,omitzero"`
+	// Meeting is the state at Version.
+	Meeting Meeting `json:"meeting,omitzero"`
 	// IsIncomplete means that Restore has written only a part of the roster.
 	IsIncomplete bool `json:"incomplete,omitzero"`
 	// Encoded is the value of the header's key, or empty if the room does not exist. A rising WriteTime makes it unique.
@@ -133,6 +135,10 @@ type Record struct {
 	Token protocol.TokenPeriod `json:"token,omitzero"`
 	// Region is the token's claim or that of the join's gateway. It is empty in a cluster without regions.
 	Region string `json:"region,omitempty"`
+	// DemotedRights are those that a demotion has removed. Rights lacks them.
+	DemotedRights protocol.Rights `json:"demotedRights,omitzero"`
+	// Admission is zero unless the member has joined without any right, and has one now.
+	Admission Admission `json:"admission,omitzero"`
 }
 
 // Change is one entry of the log.
@@ -147,6 +153,8 @@ type Change struct {
 	LogTime eventloop.Time `json:"logTime,omitzero"`
 	// Command lets a later owner recognize the repetition of the command that has made the change.
 	Command CommandID `json:"command,omitzero"`
+	// Meeting, unless it is nil, replaces the room's. It is immutable.
+	Meeting *Meeting `json:"meeting,omitempty"`
 }
 
 // ToProtocol returns what clients see of changes.
@@ -155,6 +163,9 @@ func ToProtocol(changes []Change) []protocol.RosterChange {
 	for index, change := range changes {
 		converted[index] = protocol.RosterChange{
 			Version: change.Version, Kind: change.Kind, Member: change.Record.Member, Reason: change.Reason,
+		}
+		if change.Meeting != nil {
+			converted[index].Room = change.Meeting.RoomState
 		}
 	}
 	return converted

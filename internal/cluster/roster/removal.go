@@ -25,6 +25,8 @@ type Removal struct {
 	// LastIssueMillis is on the wall clock, like a token's own times.
 	LastIssueMillis int64           `json:"lastIssue"`
 	Expiry          storeclock.Time `json:"clockExpiry"`
+	// Override, unless it is zero, makes this a record that refuses nothing.
+	Override Override `json:"override,omitzero"`
 }
 
 // StageRevocation refuses the tokens that identity has at the wall time nowMillis. It has joined with token. It removes no member.
@@ -108,6 +110,9 @@ func (r Removal) hasSameKey(other Removal) bool { return compareRemovals(r, othe
 // mergeTimes returns the Removal that refuses what r or other does. Both have the same key, or other is zero.
 func (r Removal) mergeTimes(other Removal) Removal {
 	r.LastIssueMillis, r.Expiry = max(r.LastIssueMillis, other.LastIssueMillis), max(r.Expiry, other.Expiry)
+	if other.Override.Serial > r.Override.Serial {
+		r.Override = other.Override
+	}
 	return r
 }
 
@@ -141,13 +146,16 @@ func parseRemovals(entries []store.Entry) ([]Removal, error) {
 }
 
 func compareRemovals(a, b Removal) int {
-	return cmp.Or(strings.Compare(a.Identity, b.Identity), strings.Compare(a.RequestID, b.RequestID))
+	return cmp.Or(strings.Compare(a.Identity, b.Identity), strings.Compare(a.RequestID, b.RequestID),
+		cmp.Compare(min(a.Override.Serial, 1), min(b.Override.Serial, 1)))
 }
 
 func (r Removal) getKey(room string) string {
 	key := schema.GetRemovalPrefix(room) + url.PathEscape(r.Identity)
 	if r.RequestID != "" {
 		key += "/" + url.PathEscape(r.RequestID)
+	} else if r.Override.Serial != 0 {
+		key += "//override"
 	}
 	return key
 }

@@ -22,19 +22,25 @@ type State struct {
 	log      []Change
 	// sectionSizes holds the number of members by Record.Section.
 	sectionSizes []int
+	meeting      Meeting
+	// leaveVersions holds the latest leave in log of each identity.
+	leaveVersions map[string]uint64
 }
 
 // buildState passes the State of room to done. A large one takes several steps of loop.
 func buildState(loop *eventloop.Loop, room Copy, done func(*State)) {
 	state := &State{
-		version:    room.Header.Version,
-		identities: map[string]protocol.MemberID{},
-		requests:   map[requestKey]protocol.MemberID{},
-		log:        slices.Clip(room.Log),
+		version:       room.Header.Version,
+		identities:    map[string]protocol.MemberID{},
+		requests:      map[requestKey]protocol.MemberID{},
+		log:           slices.Clip(room.Log),
+		meeting:       room.Header.Meeting,
+		leaveVersions: map[string]uint64{},
 	}
 	eventloop.VisitInSteps(loop, room.Log, func(change Change) {
 		if change.Kind == protocol.ChangeLeave {
 			state.requests[getRequestKey(&change.Record)] = change.Record.ID
+			state.leaveVersions[change.Record.Identity] = change.Version
 		}
 	}, func() {
 		eventloop.VisitInSteps(loop, room.Members, state.putMember, func() { done(state) })
@@ -136,10 +142,14 @@ func (s *State) putMember(record Record) {
 func (s *State) applyChange(change Change) {
 	s.version = change.Version
 	s.log = append(s.log, change)
+	if change.Meeting != nil {
+		s.meeting = *change.Meeting
+	}
 	if change.Kind == protocol.ChangeLeave {
 		s.addToSection(change.Record.Section, -1)
 		s.members.Delete(change.Record.ID)
 		delete(s.identities, change.Record.Identity)
+		s.leaveVersions[change.Record.Identity] = change.Version
 	} else {
 		s.putMember(change.Record)
 	}
@@ -159,6 +169,9 @@ func (s *State) pruneLog(version uint64) {
 	for ; len(s.log) > 0 && s.log[0].Version <= version; s.log = s.log[1:] {
 		if change := &s.log[0]; change.Kind == protocol.ChangeLeave {
 			delete(s.requests, getRequestKey(&change.Record))
+			if s.leaveVersions[change.Record.Identity] == change.Version {
+				delete(s.leaveVersions, change.Record.Identity)
+			}
 		}
 	}
 }

@@ -60,6 +60,8 @@ type Writer struct {
 	ackedVersions map[Grant]uint64
 	// commandID is set during StageCommand.
 	commandID CommandID
+	// nextMeeting is carried by the next staged change, or is nil.
+	nextMeeting *Meeting
 }
 
 // waiter runs once version, batchCount and removalCount are all committed.
@@ -160,7 +162,9 @@ func (w *Writer) hasCommitted(target waiter) bool {
 func (w *Writer) stageChange(kind protocol.ChangeKind, record Record, reason protocol.LeaveReason) {
 	w.Staged.applyChange(Change{
 		Version: w.Staged.version + 1, Kind: kind, Reason: reason, Record: record, Time: w.loop.GetWallTime(), Command: w.commandID,
+		Meeting: w.nextMeeting,
 	})
+	w.nextMeeting = nil
 	w.scheduleBatch()
 }
 

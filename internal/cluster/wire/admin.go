@@ -31,6 +31,10 @@ const (
 	// AdminCancelJoin removes the member of the join with Identity and RequestID, if there is one, and refuses its later attempts.
 	AdminCancelJoin
 	AdminMuteAll
+	// AdminRunCommand runs any command that has no action of its own.
+	AdminRunCommand
+	// AdminSendData delivers Data to the member with Identity, or to all if that is empty.
+	AdminSendData
 )
 
 // AdminRequest is an operator's request. Each action is idempotent.
@@ -50,8 +54,11 @@ type AdminRequest struct {
 	RosterVersion uint64
 	// WasEmpty means that the room had no members at RosterVersion.
 	WasEmpty bool
-	// Command is set if a member has sent the request. RequestID is then that of the sender's join.
+	// Command is set in AdminRunCommand, and if a member has sent the request. RequestID is then that of the sender's join.
 	Command roster.CommandID
+	// Data has the Topic, Text and RequestID of AdminSendData. An earlier delivery's message follows DataIndex in the log.
+	Data      protocol.Data
+	DataIndex uint64
 }
 
 // NewAbsenceError returns the answer to a request whose room or identity had no member at its RosterVersion.
@@ -73,7 +80,9 @@ type AdminReply struct {
 	// Enforcement means that a mute, removal or end is stored. Unless it IsEnforced, further replies can follow.
 	Enforcement *Enforcement
 	Takeovers   []Takeover
-	Coverage    *Coverage
+	// SenderRights answers protocol.ActionInvite.
+	SenderRights protocol.Rights
+	Coverage     *Coverage
 }
 
 // Enforcement is the state of a stored mute, removal or end.
@@ -81,7 +90,7 @@ type Enforcement = protocol.Enforcement
 
 // NewHostRightError returns the refusal of a command whose sender is no host.
 func NewHostRightError() *protocol.Error {
-	return &protocol.Error{Code: protocol.ErrorForbidden, Message: "the token does not have the host right"}
+	return &protocol.Error{Code: protocol.ErrorForbidden, Message: "the member does not have the host right"}
 }
 
 // NewCancelledError returns the reply to a committed cancellation, and to each later attempt of its join.

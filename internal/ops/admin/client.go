@@ -44,14 +44,17 @@ func (e *PendingError) Error() string {
 // A mute, removal or end that is stored and not proven to be enforced is decoded too, and returns a *PendingError.
 func (c Client) Call(ctx context.Context, result any, name string, values ...string) error {
 	operation, query := operations[name], url.Values{}
+	var requestBody io.Reader
 	for index, name := range strings.FieldsFunc(strings.Join(operation.parameters, "|"), func(r rune) bool { return r == '|' }) {
-		if values[index] != "" {
-			query.Set(name, values[index])
+		if name == bodyParameter {
+			requestBody = strings.NewReader(values[index])
+		} else if values[index] != "" {
+			query.Set(strings.TrimSuffix(name, "?"), values[index])
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, operation.method, strings.TrimSuffix(c.URL, "/")+APIPath+name+"?"+query.Encode(), nil)
+	request, err := http.NewRequestWithContext(ctx, operation.method, strings.TrimSuffix(c.URL, "/")+APIPath+name+"?"+query.Encode(), requestBody)
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
 	"net/http"
@@ -31,7 +32,10 @@ const (
 	PagePath = "/admin/"
 )
 
-var statusCodes = map[protocol.ErrorCode]int{protocol.ErrorBadRequest: http.StatusBadRequest, protocol.ErrorNotFound: http.StatusNotFound}
+var statusCodes = map[protocol.ErrorCode]int{
+	protocol.ErrorBadRequest: http.StatusBadRequest, protocol.ErrorNotFound: http.StatusNotFound,
+	protocol.ErrorTooLarge: http.StatusRequestEntityTooLarge, protocol.ErrorRateLimited: http.StatusTooManyRequests,
+}
 
 // NewHandler returns the handler of APIPath, for a core that runs on runner until ctx ends. Its server must use tcp.AttachConn.
 func NewHandler(ctx context.Context, core *gateway.Gateway, runner *eventloop.Runner, keyring *protocol.Keyring, logger *slog.Logger) http.Handler {
@@ -90,6 +94,11 @@ func (o operation) run(ctx context.Context, request *http.Request, core *gateway
 	if refusal != nil {
 		return nil, refusal
 	}
+	if index := slices.Index(o.parameters, bodyParameter); index >= 0 {
+		if values[index], refusal = readBody(request); refusal != nil {
+			return nil, refusal
+		}
+	}
 	type outcome struct {
 		body any
 		err  *protocol.Error
@@ -120,6 +129,17 @@ func (o operation) run(ctx context.Context, request *http.Request, core *gateway
 	return result.body, result.err
 }
 
+func readBody(request *http.Request) (string, *protocol.Error) {
+	body, err := io.ReadAll(io.LimitReader(request.Body, protocol.MaxDataBytes+1))
+	switch {
+	case err != nil:
+		return "", newBadRequest("read the body: %v", err)
+	case len(body) > protocol.MaxDataBytes:
+		return "", &protocol.Error{Code: protocol.ErrorTooLarge, Message: fmt.Sprintf("the body exceeds the limit of %d bytes", protocol.MaxDataBytes)}
+	}
+	return string(body), nil
+}
+
 func newBadRequest(format string, arguments ...any) *protocol.Error {
 	return &protocol.Error{Code: protocol.ErrorBadRequest, Message: fmt.Sprintf(format, arguments...)}
 }
@@ -131,12 +151,17 @@ func (o operation) parseQuery(rawQuery string) ([]string, *protocol.Error) {
 	}
 	var values []string
 	for _, parameter := range o.parameters {
+		if parameter == bodyParameter {
+			values = append(values, "")
+			continue
+		}
+		parameter, isOptional := strings.CutSuffix(parameter, "?")
 		var given []string
 		for name := range strings.SplitSeq(parameter, "|") {
 			given, values = append(given, query[name]...), append(values, query.Get(name))
 			query.Del(name)
 		}
-		if len(given) != 1 || given[0] == "" {
+		if (!isOptional || given != nil) && (len(given) != 1 || given[0] == "") {
 			return nil, newBadRequest("expected one non-empty query parameter %s", strings.ReplaceAll(strconv.Quote(parameter), "|", `" or "`))
 		}
 	}

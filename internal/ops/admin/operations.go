@@ -17,13 +17,17 @@ import (
 // maxListedTakeovers bounds the reply to GET takeovers.
 const maxListedTakeovers = 200
 
+// bodyParameter stands for the request's body among the parameters of an operation.
+const bodyParameter = "(body)"
+
 // Roster is the reply to GET members.
 type Roster struct {
 	Generation    string            `json:"generation"`
 	RosterVersion uint64            `json:"rosterVersion"`
 	Members       []protocol.Member `json:"members"`
 	// Changes are the recent changes, in version order.
-	Changes []protocol.RosterChange `json:"changes"`
+	Changes   []protocol.RosterChange `json:"changes"`
+	RoomState protocol.RoomState      `json:"roomState"`
 }
 
 // Takeover is an element of the reply to GET takeovers.
@@ -46,7 +50,8 @@ func forwardTo[Body any](done reply) func(Body, *protocol.Error) {
 }
 
 // operation is one endpoint. start runs on the gateway's loop, with the values of parameters in order.
-// A parameter of the form "a|b" needs exactly one of its names, and has a value for each. checkClient fails once the request's client has disconnected.
+// A parameter of the form "a|b" needs exactly one of its names, and has a value for each. One of the form "a?" is optional.
+// checkClient fails once the request's client has disconnected.
 type operation struct {
 	method     string
 	parameters []string
@@ -60,7 +65,7 @@ func newReadOperation(parameters []string, start func(core *gateway.Gateway, val
 	}}
 }
 
-var operations = map[string]operation{
+var operations = addCommandOperations(map[string]operation{
 	"nodes":     newReadOperation(nil, listNodes),
 	"takeovers": newReadOperation(nil, listTakeovers),
 	"rooms": newReadOperation(nil, func(core *gateway.Gateway, _ []string, done reply) {
@@ -71,14 +76,15 @@ var operations = map[string]operation{
 			if err == nil && len(committed.Members)+len(committed.Changes) == 0 {
 				err = &protocol.Error{Code: protocol.ErrorNotFound, Message: fmt.Sprintf("room %q has no members and no recent changes", values[0])}
 			}
-			done(Roster{committed.Generation, committed.Version, committed.Members, committed.Changes}, err)
+			done(Roster{committed.Generation, committed.Version, committed.Members, committed.Changes, committed.RoomState}, err)
 		})
 	}),
 	"quality": newReadOperation([]string{"room", "identity"}, func(core *gateway.Gateway, values []string, done reply) {
 		core.GetMemberStats(values[0], values[1], func(stats wire.MemberStats, err *protocol.Error) { done(describeQuality(stats), err) })
 	}),
-	"mute":     {http.MethodPost, []string{"room", "identity", "sources"}, muteMember},
-	"mute-all": {http.MethodPost, []string{"room", "sources"}, muteAll},
+	"mute":      {http.MethodPost, []string{"room", "identity", "sources"}, muteMember},
+	"mute-all":  {http.MethodPost, []string{"room", "sources"}, muteAll},
+	"send-data": {http.MethodPost, []string{"room", bodyParameter, "identity?", "topic?"}, sendData},
 	"remove": {http.MethodPost, []string{"room", "identity"}, func(core *gateway.Gateway, values []string, checkClient gateway.Precondition, done reply) {
 		core.RemoveMember(values[0], values[1], forwardTo[wire.Enforcement](done), checkClient)
 	}},
@@ -100,7 +106,7 @@ var operations = map[string]operation{
 	"accept-earlier-tokens": {http.MethodPost, nil, func(core *gateway.Gateway, _ []string, _ gateway.Precondition, done reply) {
 		core.AcceptEarlierTokens(forwardTo[gateway.GenerationStatus](done))
 	}},
-}
+})
 
 // listNodes sorts by name, and leaves out the last load of a node that is down, whose rooms have moved.
 func listNodes(core *gateway.Gateway, _ []string, done reply) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -77,9 +78,29 @@ func WriteRooms(output io.Writer, rooms []gateway.RoomSummary) error {
 
 // WriteRoster writes the reply to GET members as text.
 func WriteRoster(output io.Writer, roster Roster) error {
-	return writeTable(output, "ID IDENTITY NAME MICROPHONE CAMERA SCREEN", roster.Members, func(member protocol.Member) []any {
-		return []any{member.ID, member.Identity, member.Name, member.Publishing.Microphone, member.Publishing.Camera, member.Publishing.Screen}
+	err := writeTable(output, "ID IDENTITY NAME MICROPHONE CAMERA SCREEN STATE", roster.Members, func(member protocol.Member) []any {
+		blocked, missing := member.BlockedSources, member.MissingRights
+		state := listSetNames(map[string]bool{
+			"host": member.IsHost, "waiting": member.IsWaiting, "hand": member.HandVersion != 0,
+			"no-publish": missing.CanPublish, "no-subscribe": missing.CanSubscribe, "no-data": missing.CanSendData,
+			"microphone-blocked": blocked.Microphone, "camera-blocked": blocked.Camera, "screen-blocked": blocked.Screen,
+		})
+		return []any{member.ID, member.Identity, member.Name, member.Publishing.Microphone, member.Publishing.Camera, member.Publishing.Screen, state}
 	})
+	room := roster.RoomState
+	if state := listSetNames(map[string]bool{
+		"locked": room.IsLocked, "waiting-room": room.HasWaitingRoom, "microphone-blocked": room.BlockedSources.Microphone,
+		"camera-blocked": room.BlockedSources.Camera, "screen-blocked": room.BlockedSources.Screen,
+	}); err == nil && state != "" {
+		_, err = fmt.Fprintln(output, "Room:", state)
+	}
+	return err
+}
+
+// listSetNames joins the names whose flag is true, in order.
+func listSetNames(flags map[string]bool) string {
+	maps.DeleteFunc(flags, func(_ string, isSet bool) bool { return !isSet })
+	return strings.Join(slices.Sorted(maps.Keys(flags)), ",")
 }
 
 // WriteQuality writes the reply to GET quality as text.

@@ -142,7 +142,7 @@ func TestRefusedCommandChangesNothing(t *testing.T) {
 		checkCommandCode(t, c, guests[0], command, protocol.ErrorForbidden)
 	}
 	for command, code := range map[protocol.Command]protocol.ErrorCode{
-		{Action: "raise-hand"}:                                              protocol.ErrorBadRequest,
+		{Action: "no-such-verb"}:                                            protocol.ErrorBadRequest,
 		{Action: protocol.ActionMuteAll}:                                    protocol.ErrorBadRequest,
 		{Action: protocol.ActionEnd, Identity: "user-2"}:                    protocol.ErrorBadRequest,
 		{Action: protocol.ActionRemove, Identity: host.Claims.Identity}:     protocol.ErrorBadRequest,

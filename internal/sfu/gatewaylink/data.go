@@ -52,7 +52,7 @@ func (c *Connection) findNextStep() datalog.Step {
 	if c.data.log == nil {
 		return datalog.Step{IsAtEnd: true}
 	}
-	step := c.data.log.FindNext(c.record.ID, c.data.sentIndex)
+	step := c.data.log.FindNext(c.record.ID, max(c.data.sentIndex, c.record.Admission.DataIndex))
 	if step.IsEmpty() {
 		c.data.sentIndex = step.Index
 	}

@@ -13,6 +13,7 @@ type EventKind string
 const (
 	EventRoomStarted   EventKind = "room-started"
 	EventRoomEnded     EventKind = "room-ended"
+	EventRoomUpdated   EventKind = "room-updated"
 	EventMemberJoined  EventKind = "member-joined"
 	EventMemberUpdated EventKind = "member-updated"
 	EventMemberLeft    EventKind = "member-left"
@@ -31,6 +32,8 @@ type Event struct {
 	// Member is nil for the room's own events.
 	Member *protocol.Member     `json:"member,omitempty"`
 	Reason protocol.LeaveReason `json:"reason,omitempty"`
+	// RoomState is set in EventRoomUpdated.
+	RoomState protocol.RoomState `json:"roomState,omitzero"`
 }
 
 // RetryAfterError is a failed delivery whose receiver has asked for no further attempt within Delay.

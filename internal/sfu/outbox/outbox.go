@@ -113,7 +113,12 @@ func (o *Outbox) AddChanges(changes []roster.Change) {
 			}
 			o.queueEvent(EventMemberJoined, &change, &change.Record.Member)
 		case protocol.ChangeUpdate:
-			o.queueEvent(EventMemberUpdated, &change, &change.Record.Member)
+			if change.Meeting == nil {
+				o.queueEvent(EventMemberUpdated, &change, &change.Record.Member)
+			} else {
+				o.queueEvent(EventRoomUpdated, &change, nil)
+				o.queue[len(o.queue)-1].RoomState = change.Meeting.RoomState
+			}
 		case protocol.ChangeLeave:
 			o.queueEvent(EventMemberLeft, &change, &change.Record.Member)
 			if o.memberCount == 0 && change.Reason != protocol.LeaveReplaced {

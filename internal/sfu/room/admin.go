@@ -8,6 +8,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/sfu/enforcement"
+	"github.com/curvato/steadycall/internal/sfu/moderation"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -21,9 +22,14 @@ const (
 // HandleAdminRequest answers a request of the server API once the roster is loaded. It never does if the room closes first.
 func (r *Room) HandleAdminRequest(request *wire.AdminRequest, reply func(wire.AdminReply)) {
 	r.runAfterLoad(func() {
-		if request.Command.SenderID != 0 {
+		switch {
+		case request.Action == wire.AdminRunCommand:
+			r.runAfterDataLoad(func() { r.runStateCommand(request, reply) })
+		case request.Action == wire.AdminSendData:
+			r.runAfterDataLoad(func() { r.sendServerData(request, reply) })
+		case request.Command.SenderID != 0:
 			r.runCommand(*request, reply)
-		} else {
+		default:
 			r.runAdminRequest(request, reply)
 		}
 	})
@@ -131,6 +137,7 @@ func (r *Room) removeIdentity(request *wire.AdminRequest, reply func(wire.AdminR
 	// A member may have left between a failed attempt and this one, and that leave revoked no token.
 	if record, leave := r.findTarget(request); wasPresent || leave != nil && leave.Reason != protocol.LeaveRemoved {
 		r.writer.StageRevocation(record.Identity, record.Token, request.WallTime.ToStandard().UnixMilli())
+		moderation.RevokePromotion(r.writer, record.Identity)
 		present := staged.GetMember(staged.FindIdentity(record.Identity))
 		if present != nil && r.writer.IsTokenRevoked(present) {
 			r.writer.StageLeave(present.ID, protocol.LeaveRemoved)

@@ -68,7 +68,8 @@ func (r *Room) commitCancellation(identity, requestID string, done func(*protoco
 }
 
 // admitJoin reports whether a new join may be staged. Otherwise it has refused or deferred a, or has asked its gateway.
-func (r *Room) admitJoin(a *attachment) (section int, isAdmitted bool) {
+// meetingRefusal is from moderation.DecideJoin.
+func (r *Room) admitJoin(a *attachment, meetingRefusal *protocol.Error) (section int, isAdmitted bool) {
 	request := &a.Request.Member
 	if r.writer.IsJoinCancelled(request.Identity, request.RequestID) {
 		r.writer.RunAfterCommit(func() { a.Refuse(wire.NewCancelledError()) })
@@ -81,6 +82,14 @@ func (r *Room) admitJoin(a *attachment) (section int, isAdmitted bool) {
 	}
 	if refusal := r.service.config.GetGeneration().CheckToken(request.Token); refusal != nil {
 		a.Refuse(refusal)
+		return 0, false
+	}
+	if meetingRefusal != nil {
+		// A later owner may have unlocked the room.
+		if a.chargeUnits(request.Identity, wire.CostlyUnits) {
+			r.writer.StageHeader()
+			r.writer.RunAfterCommit(func() { a.Refuse(meetingRefusal) })
+		}
 		return 0, false
 	}
 	id := r.writer.Staged.FindIdentity(request.Identity)

@@ -4,6 +4,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/sfu/gatewaylink"
+	"github.com/curvato/steadycall/internal/sfu/moderation"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -48,13 +49,12 @@ func (r *Room) handleAttach(a *attachment) {
 		return
 	}
 	if id == 0 {
-		section, isAdmitted := r.admitJoin(a)
+		join, refusal := moderation.DecideJoin(r.writer, *request, r.loop.GetWallTime())
+		section, isAdmitted := r.admitJoin(a, refusal)
 		if !isAdmitted {
 			return
 		}
-		record := *request
-		record.Section = section
-		id, a.hasStagedJoin = r.writer.StageJoin(record), true
+		id, a.hasStagedJoin = join.Stage(r.writer, section), true
 		r.host.HandleCountChange()
 		r.holders.CheckStandbys()
 	}
@@ -146,7 +146,10 @@ func (m *Member) newJoined() protocol.Joined {
 // sendJoined sends joined, with snapshot as its members unless that is nil.
 func (a *attachment) sendJoined(joined protocol.Joined, snapshot *wire.Snapshot) {
 	state, attached := &a.member.state, wire.Attached{Joined: joined, Snapshot: snapshot}
-	attached.Section = state.Record.Section
+	attached.Section, attached.WasHost = state.Record.Section, state.Record.DemotedRights.IsHost
+	if !joined.IsConfirmation {
+		a.sentRights = joined.Rights
+	}
 	// That saves a message for each join, and for each member of a room that has been taken over.
 	attached.IsAppliedOptional = !joined.IsProvisional && state.Record.MuteVersions == protocol.SourceVersions{} &&
 		!a.member.mayHaveEarlierToken(a.Request.Attempt)

@@ -15,6 +15,8 @@ type attachment struct {
 	member *Member
 	// rosterVersion is the latest change that the client has been sent.
 	rosterVersion uint64
+	// sentRights are those of the latest Joined that was not a confirmation.
+	sentRights protocol.Rights
 	// replacedID is the member that the gateway has allowed this join to replace.
 	replacedID protocol.MemberID
 	// hasProbedStore means that a write has committed since this join arrived.

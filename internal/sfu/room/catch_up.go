@@ -62,6 +62,9 @@ func (m *Member) sendSnapshot() {
 		joined.CommonMemberID = r.findCommonMemberID()
 	}
 	joined.RosterVersion, a.rosterVersion = r.rosterVersion, r.rosterVersion
+	if joined.Rights.HasAny() {
+		joined.RoomState = r.writer.Committed.GetMeeting().RoomState
+	}
 	a.sendJoined(joined, m.encodeVisibleMembers())
 }
 
@@ -73,7 +76,8 @@ func (m *Member) sendSnapshotIfBehind() (isSent bool) {
 	}
 	version := m.attachment.rosterVersion
 	changes, isComplete := m.room.writer.Committed.GetChanges(version)
-	needsSnapshot := !isComplete || len(changes) > maxReplayedChanges || m.hasOtherHistory(version)
+	needsSnapshot := !isComplete || len(changes) > maxReplayedChanges || m.hasOtherHistory(version) ||
+		version < m.state.Record.Admission.Version
 	if needsSnapshot {
 		m.sendSnapshot()
 	}

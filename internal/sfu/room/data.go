@@ -74,10 +74,11 @@ func (m *Member) getAcceptedSequence() uint32 {
 func (m *Member) handleData(message protocol.Data) {
 	r, data, record := m.room, &m.room.data, &m.state.Record
 	if !record.Rights.CanSendData {
-		m.sendError(protocol.ErrorForbidden, "the token does not have the data right")
+		m.sendForbidden("the member does not have the data right")
 		return
 	}
 	message.From, message.FromIdentity, message.FromName, message.Index = record.ID, record.Identity, record.Name, 0
+	message.RequestID = ""
 	if message.IsUnreliable {
 		r.relayUnreliable(message)
 		return

@@ -183,7 +183,7 @@ func (r *Room) TakeMessageWrite() *roster.MessageWrite {
 	}
 	limits := r.getDataLimits(min(max(write.reservedBytes, budget.GetInlineBytes(log.GetUnstoredBytes())), maxBytes))
 	write.isStaged, write.reservedBytes = false, 0
-	built := log.BuildWrite(r.loop.Now(), limits, func(id protocol.MemberID) bool { return r.members.Get(id) != nil })
+	built := log.BuildWrite(r.loop.Now(), limits, func(id protocol.MemberID) bool { return id == 0 || r.members.Get(id) != nil })
 	if built == nil {
 		if !r.isClosed {
 			r.requestDataWrite()

@@ -175,8 +175,8 @@ func (m *Member) Send(message protocol.ServerMessage) {
 	}
 }
 
-func (m *Member) sendError(code protocol.ErrorCode, message string) {
-	m.Send(protocol.ServerMessage{Error: &protocol.Error{Code: code, Message: message}})
+func (m *Member) sendForbidden(message string) {
+	m.Send(protocol.ServerMessage{Error: &protocol.Error{Code: protocol.ErrorForbidden, Message: message}})
 }
 
 func (m *Member) handleRequest(message *protocol.ClientMessage) {
@@ -198,14 +198,17 @@ func (m *Member) handleRequest(message *protocol.ClientMessage) {
 		m.sendMissingChanges()
 	case message.Data != nil:
 		m.handleData(*message.Data)
+	case message.Reaction != nil:
+		m.handleReaction(message.Reaction.Kind)
 	}
 }
 
 func (m *Member) handleSubscription(subscription protocol.Subscription) {
 	switch {
 	case subscription.IsEqual(&m.state.Subscription):
-	case !m.state.Record.Rights.CanSubscribe:
-		m.sendError(protocol.ErrorForbidden, "the token does not have the subscribe right")
+	// A follower may learn of a promotion after the client. Media ignores the subscription until then.
+	case !m.state.Record.Rights.CanSubscribe && !m.room.isFollower():
+		m.sendForbidden("the member does not have the subscribe right")
 	default:
 		m.state.Subscription = subscription
 		m.MarkChanged(true)

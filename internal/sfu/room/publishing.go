@@ -11,8 +11,9 @@ import (
 const muteDeliveryTimeout = 5 * time.Second
 
 func (m *Member) handleUpdate(update protocol.Update) {
-	if !m.state.Record.Rights.CanPublish && update.Publishing != (protocol.Publishing{}) {
-		m.sendError(protocol.ErrorForbidden, "the token does not have the publish right")
+	// An update may have crossed a demotion, so forbidden sources are withheld like muted ones.
+	if record := &m.state.Record; !record.Rights.CanPublish && update.Publishing.Subtract(record.GetForbiddenSources()) != (protocol.Publishing{}) {
+		m.sendForbidden("the member does not have the publish right")
 		return
 	}
 	isEstimated := update.RequestVersions == nil

@@ -27,6 +27,7 @@ import (
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/datalog"
 	"github.com/curvato/steadycall/internal/sfu/outbox"
+	"github.com/curvato/steadycall/internal/sfu/reaction"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -124,6 +125,11 @@ type Room struct {
 	rateLimiters map[string]wire.RateLimiter
 	// pacedMembers holds the members whose update waits for its turn.
 	pacedMembers []*Member
+	// nextOwnChangeTime paces the commands of members for their own entries.
+	nextOwnChangeTime eventloop.Time
+	serverDataLimiter wire.RateLimiter
+	// reactions is nil until the first.
+	reactions *reaction.Counter
 	// takeoverTime is 0 unless the room has come from a replica.
 	takeoverTime eventloop.Time
 	// attachedTime is when the room last had a client, or verified its ownership for lack of one.

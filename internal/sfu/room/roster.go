@@ -52,6 +52,8 @@ func (r *Room) LoadRoster(previous roster.Header) {
 		member.sendMissingChanges()
 		if r.writer.Committed.GetMember(member.state.Record.ID) == nil {
 			member.remove()
+		} else {
+			member.sendChangedRights()
 		}
 	}
 	r.host.HandleCountChange()
@@ -114,6 +116,11 @@ func (r *Room) handleCommit(changes []roster.Change) {
 			m.remove()
 		} else {
 			r.putMember(&change.Record)
+		}
+	}
+	for index := range changes {
+		if m := r.members.Get(changes[index].Record.ID); m != nil {
+			m.sendChangedRights()
 		}
 	}
 	r.host.HandleCountChange()

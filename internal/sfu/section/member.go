@@ -25,10 +25,12 @@ type Entry interface {
 
 // Member is the media side of a member. It implements room.Media.
 type Member struct {
-	entry      Entry
-	section    *Section
-	state      *wire.MemberState
-	negotiator *session.Negotiator
+	// lacksSpeakers means that the client has attached without the right to receive them.
+	lacksSpeakers bool
+	entry         Entry
+	section       *Section
+	state         *wire.MemberState
+	negotiator    *session.Negotiator
 	// attempt and standbyOnlyTime describe the present session.
 	attempt detector.ConnectionAttempt
 	// standbyOnlyTime is since when IsRestartCheckedOnlyByStandby has held, or 0.
@@ -51,7 +53,12 @@ func (m *Member) isProtected() bool {
 func (m *Member) Inherit(previousEpoch profile.Epoch) { m.negotiator.Inherit(previousEpoch) }
 
 // Update implements room.Media.
-func (m *Member) Update() { m.negotiator.UpdateWorker() }
+func (m *Member) Update() {
+	m.negotiator.UpdateWorker()
+	if m.lacksSpeakers {
+		m.sendSpeakers()
+	}
+}
 
 // End implements room.Media.
 func (m *Member) End() { m.negotiator.End() }
@@ -81,6 +88,11 @@ func (m *Member) RunTick() {
 // HandleAttach implements room.Media.
 func (m *Member) HandleAttach(request *wire.Attach) {
 	m.resumeSession(request)
+	m.sendSpeakers()
+}
+
+func (m *Member) sendSpeakers() {
+	m.lacksSpeakers = !m.state.Record.Rights.HasAny()
 	if speakers := m.section.speakers.reported; speakers != nil {
 		m.entry.Send(protocol.ServerMessage{Speakers: speakers})
 	}

@@ -54,11 +54,16 @@ type Client struct {
 	OmitsApplied bool
 	// IgnoresRoster is that of its Socket. It makes a large room with media affordable.
 	IgnoresRoster bool
+	// ExpectsOtherRights allows a Joined whose rights differ from those of Claims.
+	ExpectsOtherRights bool
 
 	MemberID      protocol.MemberID
 	ResumeToken   string
 	RosterVersion uint64
 	Members       []protocol.Member
+	Rights        protocol.Rights
+	RoomState     protocol.RoomState
+	Reactions     []protocol.Reactions
 	// Changes holds the roster changes applied, and Data the messages received.
 	Changes []protocol.RosterChange
 	Data    []protocol.Data
@@ -284,6 +289,8 @@ func (c *Client) handleMessage(message *protocol.ServerMessage) {
 		c.handleCommandResult(*message.CommandResult)
 	case message.Offer != nil:
 		c.cluster.Loop.RunAfter(c.AnswerDelay, func() { c.handleOffer(message.Offer) })
+	case message.Reactions != nil:
+		c.Reactions = append(c.Reactions, *message.Reactions)
 	case message.Speakers != nil:
 		c.Speakers = *message.Speakers
 	case message.Rejoin != nil:
@@ -312,14 +319,17 @@ func (c *Client) handleJoined(joined *protocol.Joined) {
 	if c.MemberID == 0 {
 		c.MemberID, c.JoinTime = joined.MemberID, c.heardTime
 	}
-	if joined.MemberID != c.MemberID || joined.Rights != c.Claims.Rights {
+	if joined.MemberID != c.MemberID || joined.Rights != c.Claims.Rights && !c.ExpectsOtherRights {
 		c.cluster.t.Fatalf("%s is member %d with rights %v, and was told %+v", c.Claims.Identity, c.MemberID, c.Claims.Rights, joined)
 	}
 	if c.IsProvisional, c.isAttached = joined.IsProvisional, true; !c.IsProvisional || c.OmitsApplied {
 		c.ResumeToken = joined.ResumeToken
 	}
 	if joined.Members != nil {
-		c.Members, c.RosterVersion = joined.Members, joined.RosterVersion
+		c.Members, c.RosterVersion, c.RoomState = joined.Members, joined.RosterVersion, joined.RoomState
+	}
+	if !joined.IsConfirmation {
+		c.Rights = joined.Rights
 	}
 	for _, message := range c.pending {
 		if !joined.IsConfirmation || c.OmitsApplied || message.Command != nil {
@@ -352,6 +362,7 @@ func (c *Client) applyChange(change protocol.RosterChange) {
 		c.cluster.t.Fatalf("%s at roster version %d received version %d", c.Claims.Identity, c.RosterVersion, change.Version)
 	}
 	c.RosterVersion, c.Changes = change.Version, append(c.Changes, change)
+	c.RoomState = cmp.Or(change.Room, c.RoomState)
 	if change.Kind == protocol.ChangeJoin {
 		c.Members = append(c.Members, change.Member)
 		return

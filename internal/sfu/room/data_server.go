@@ -1,0 +1,64 @@
+package room
+
+import (
+	"fmt"
+
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/sfu/datalog"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// The server API may send a room wire.UnitsPerSecond messages a second, like a client.
+const serverDataBurstUnits = wire.BurstUnits
+
+// sendServerData answers wire.AdminSendData once the message has committed. The data log must be loaded.
+func (r *Room) sendServerData(request *wire.AdminRequest, reply func(wire.AdminReply)) {
+	log := r.data.log
+	isAppended, isKnown := log.FindServerMessage(request.Data.RequestID, request.DataIndex)
+	if !isKnown {
+		// The gateway's request times out, unless the payloads arrive first.
+		r.loop.RunAfter(sequenceRetryDelay, func() {
+			if !r.isClosed && r.loop.GetWallTime().ToStandard().Sub(request.WallTime.ToStandard()) < wire.AdminTimeout {
+				r.sendServerData(request, reply)
+			}
+		})
+		return
+	}
+	if !isAppended {
+		if refusal := r.appendServerData(request); refusal != nil {
+			r.replyAfterCommit(wire.AdminReply{Error: refusal}, reply)
+			return
+		}
+	}
+	if log.GetLastIndex() <= log.GetCommittedIndex() {
+		reply(wire.AdminReply{})
+		return
+	}
+	r.data.waiters = append(r.data.waiters, commitWaiter{log.GetLastIndex(), func() { reply(wire.AdminReply{}) }})
+}
+
+func (r *Room) appendServerData(request *wire.AdminRequest) *protocol.Error {
+	log, message := r.data.log, request.Data
+	if request.Identity != "" {
+		recipient := r.writer.Committed.GetMember(r.writer.Committed.FindIdentity(request.Identity))
+		if recipient == nil {
+			return request.NewAbsenceError()
+		}
+		if !recipient.Rights.HasAny() {
+			return &protocol.Error{Code: protocol.ErrorBadRequest, Message: fmt.Sprintf("member %q is waiting or has no right, and receives no data", request.Identity)}
+		}
+		message.To = []protocol.MemberID{recipient.ID}
+	}
+	size := datalog.GetSize(&message)
+	if log.GetPendingBytes()+size > datalog.MaxPendingBytes {
+		return &protocol.Error{Code: protocol.ErrorRateLimited, Message: fmt.Sprintf("%d bytes of the room's data messages wait for the store", datalog.MaxPendingBytes)}
+	}
+	if refusal := r.serverDataLimiter.ChargeUnits(r.loop.Now(), wire.GetMessageUnits(&protocol.ClientMessage{}, len(message.Text)), serverDataBurstUnits); refusal != nil {
+		return refusal
+	}
+	message.Sequence = log.GetAcceptedSequence(0) + 1
+	log.Append(message, protocol.MemberID(r.rosterVersion))
+	r.service.data.getBudget().CountMessage(size)
+	r.requestDataWrite()
+	return nil
+}
