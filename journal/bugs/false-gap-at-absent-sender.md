@@ -28,3 +28,7 @@ The round trip overlaps the client's own. A hung standby delays such a sender by
 - The fix adds one unreported loss, of the kind that a lost join already had. A standby is cut off for over 600 ms, and misses a sender's resume. The store and every other holder are then lost, and nobody who saw the message returns.
 
 **Tests.** `internal/sfu/control/data_absent_sender_test.go`. All 12 cases of absent senders and two of the four restores fail without the fix. A build that never clears the index fails the two tests of a returning sender.
+
+**A miss of the first fix.** It passed seed 1006. `-seed 1007 -faults wipe-store-kill-owner,kill-gateway -rounds 8` passed too, but counted 10 gaps within the checker's 3 s, with nothing missing.
+A sender had resumed, and its removal committed before the log's last page arrived, so its position was deleted with it. The set of unverified senders now keeps such a member
+(`TestSenderThatIsRemovedDuringTheLoadOfTheLogCausesNoGap`). So read the report's count of gaps, and not only its violations.

@@ -9,6 +9,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/store/backup"
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
+	"github.com/curvato/steadycall/protocol"
 )
 
 // closeConnection closes the member's socket, and prevents a resume until IsOffline is reset.
@@ -164,4 +165,26 @@ func TestRestoreOfABackupCausesAGapOnlyWhereAMessageCanBeMissing(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSenderThatIsRemovedDuringTheLoadOfTheLogCausesNoGap(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{})
+	clients := c.StartRoom(room, 2)
+	sender, receiver := clients[0], clients[1]
+	// These messages fill 12 pages, whose reads outlast the removal's commit.
+	expected := sendNumberedData(c, sender, largestText[:30_000], 100, 500*time.Millisecond)
+	checkDataTexts(t, expected, receiver)
+	c.IsStoreDown = true
+	restartRoomOwner(c)
+	c.Loop.RunFor(2 * time.Second)
+	loseStore(c, memstore.New())
+	c.WaitUntil(10*time.Second, "the successor has claimed the room", sender.IsConfirmed)
+	gateway := c.Gateways[0]
+	gateway.Run(func() {
+		gateway.Gateway.RemoveMember(room, sender.Claims.Identity, controltest.MapPending(func(*protocol.Error) {}))
+	})
+	waitForMemberCount(c, receiver, 1)
+	checkDataTexts(t, expected, receiver)
+	checkDataGapCount(t, 0, receiver)
 }

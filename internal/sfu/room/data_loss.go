@@ -2,6 +2,7 @@ package room
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/curvato/steadycall/protocol"
@@ -14,7 +15,8 @@ import (
 // lossEvidence is what the members have shown this owner.
 type lossEvidence struct {
 	// unverified has the senders up to the log's GetUnverifiedVersion that have shown no known position.
-	unverified map[protocol.MemberID]bool
+	// It keeps those that leave before the log is loaded.
+	unverified map[protocol.MemberID]*Member
 	// generationID is the latest in which this owner has appended a loss. That bounds the effect of invented indexes.
 	generationID string
 	// lossIndex is the index of that loss.
@@ -33,17 +35,17 @@ func (r *Room) loadUnverifiedSenders() {
 	if version == 0 {
 		return
 	}
-	r.data.loss.unverified = map[protocol.MemberID]bool{}
+	r.data.loss.unverified = map[protocol.MemberID]*Member{}
 	for _, record := range r.writer.Committed.ListRecords() {
 		if uint64(record.ID) <= version && record.Rights.CanSendData {
-			r.data.loss.unverified[record.ID] = true
+			r.data.loss.unverified[record.ID] = r.members.Get(record.ID)
 		}
 	}
 }
 
 // handleKnownPosition takes a member that has seen no message which the log lacks.
 func (r *Room) handleKnownPosition(id protocol.MemberID) {
-	if unverified := r.data.loss.unverified; unverified[id] {
+	if unverified := r.data.loss.unverified; unverified[id] != nil {
 		if delete(unverified, id); len(unverified) == 0 {
 			r.checkUnverifiedSenders()
 		}
@@ -52,7 +54,7 @@ func (r *Room) handleKnownPosition(id protocol.MemberID) {
 
 // handleUnknownPosition takes a member that has seen such a message, or claims to.
 func (m *Member) handleUnknownPosition() {
-	if r := m.room; r.data.loss.unverified[m.state.Record.ID] || m.mayLackMessages() {
+	if r := m.room; r.data.loss.unverified[m.state.Record.ID] != nil || m.mayLackMessages() {
 		r.appendLoss()
 	}
 }
@@ -60,16 +62,21 @@ func (m *Member) handleUnknownPosition() {
 // recordResumePosition keeps the position of a resume, whose connection may close before it reads the log.
 func (m *Member) recordResumePosition(index uint64) {
 	m.sender.resumeIndex = max(1, index)
-	m.checkRecordedPosition()
-}
-
-// checkRecordedPosition verifies the member by its latest resume, or else by an earlier owner's FinalDataIndex.
-func (m *Member) checkRecordedPosition() {
-	r, id := m.room, m.state.Record.ID
-	index := cmp.Or(m.sender.resumeIndex, m.state.FinalDataIndex)
-	if r.data.loss.unverified[id] && index != 0 && r.data.log.IsLoaded() && r.data.log.IsKnownIndex(index) {
+	if r, id := m.room, m.state.Record.ID; r.data.loss.unverified[id] != nil && m.hasKnownPosition() {
 		r.handleKnownPosition(id)
 	}
+}
+
+// hasKnownPosition reports whether the log has the index of the member's latest resume, or else its FinalDataIndex.
+func (m *Member) hasKnownPosition() bool {
+	log, index := m.room.data.log, cmp.Or(m.sender.resumeIndex, m.state.FinalDataIndex)
+	return index != 0 && log.IsLoaded() && log.IsKnownIndex(index)
+}
+
+// verifyRecordedPositions follows the load of the log.
+func (r *Room) verifyRecordedPositions() {
+	maps.DeleteFunc(r.data.loss.unverified, func(_ protocol.MemberID, m *Member) bool { return m.hasKnownPosition() })
+	r.checkUnverifiedSenders()
 }
 
 // setFinalDataIndex applies to a verified sender that is detached or leaving, once all its messages have committed.
@@ -79,7 +86,7 @@ func (m *Member) setFinalDataIndex() {
 	if !isAbsent || state.FinalDataIndex != 0 || !state.Record.Rights.CanSendData || !r.data.isOpen || r.isFollower() {
 		return
 	}
-	if id := state.Record.ID; m.sender.isBlocked || r.data.loss.unverified[id] || r.data.log.HasPendingMessage(id) {
+	if id := state.Record.ID; m.sender.isBlocked || r.data.loss.unverified[id] != nil || r.data.log.HasPendingMessage(id) {
 		return
 	}
 	// The loss may wait for its commit, and may stand for a message of this member.

@@ -80,10 +80,7 @@ func (r *Room) handleDataPage(page []store.Entry) {
 		return
 	}
 	r.holders.RequestPayloads()
-	for m := range r.members.IterateValues() {
-		m.checkRecordedPosition()
-	}
-	r.checkUnverifiedSenders()
+	r.verifyRecordedPositions()
 	for _, m := range r.members.ListValues() {
 		if m.attachment != nil {
 			m.attachment.startReading()
