@@ -38,6 +38,7 @@ func newAdminCommand() *cobra.Command {
 		newOperationCommand("rooms", "List the rooms that have members", admin.WriteRooms),
 		newOperationCommand("members ROOM", "List the members of a room", admin.WriteRoster),
 		newOperationCommand("quality ROOM IDENTITY", "Explain the quality of a member's call", admin.WriteQuality),
+		newOperationCommand("calls TEXT", "Find ongoing and recent calls by name, identity or room, and explain each", admin.WriteCalls),
 		newOperationCommand("mute ROOM IDENTITY SOURCES", "Turn off a member's sources: any of microphone,camera,screen", admin.WriteConfirmation[wire.Enforcement]),
 		newOperationCommand("mute-all ROOM SOURCES", "Turn off those sources of every member", admin.WriteConfirmation[wire.Enforcement]),
 		newOperationCommand("remove ROOM IDENTITY", "Remove a member, who cannot resume", admin.WriteConfirmation[wire.Enforcement]),

@@ -30,6 +30,8 @@ func parseMessage(text []byte) (protocol.ClientMessage, *protocol.Error) {
 		return message, validateJoin(message.Join)
 	case message.Subscribe != nil:
 		return message, message.Subscribe.Validate()
+	case message.Ping != nil && message.Ping.Playback != nil:
+		return message, message.Ping.Playback.Validate()
 	case message.Data != nil:
 		return message, validateData(message.Data)
 	case message.Reaction != nil:

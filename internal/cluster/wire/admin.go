@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/calls"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/media/forwarder"
 	"github.com/curvato/steadycall/internal/media/profile"
@@ -35,6 +36,8 @@ const (
 	AdminRunCommand
 	// AdminSendData delivers Data to the member with Identity, or to all if that is empty.
 	AdminSendData
+	// AdminSearchCalls addresses a node.
+	AdminSearchCalls
 )
 
 // AdminRequest is an operator's request. Each action is idempotent.
@@ -47,6 +50,8 @@ type AdminRequest struct {
 	Sources protocol.Publishing
 	// Identity is that of the member.
 	Identity, RequestID string
+	// SearchText is that of AdminSearchCalls.
+	SearchText string
 	// WallTime is when the gateway received the request, so that a repeated AdminRemove revokes no later token.
 	WallTime eventloop.WallTime
 	// RosterVersion is the version that the gateway read after it received the request.
@@ -83,6 +88,7 @@ type AdminReply struct {
 	// SenderRights answers protocol.ActionInvite.
 	SenderRights protocol.Rights
 	Coverage     *Coverage
+	Matches      []calls.Match
 }
 
 // Enforcement is the state of a stored mute, removal or end.

@@ -1,7 +1,10 @@
 // Package wire defines the messages between gateways and forwarding nodes.
 package wire
 
-import "github.com/curvato/steadycall/internal/sfu/mediaplane"
+import (
+	"github.com/curvato/steadycall/internal/cluster/calls"
+	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+)
 
 // MeshVersion changes when two releases cannot serve one cluster. A process refuses a peer with another value.
 // A new field needs no new version, since gob ignores unknown ones.
@@ -59,6 +62,8 @@ type Envelope struct {
 
 	SectionFeed   *SectionFeed
 	SectionStatus *SectionStatus
+	// EndedCalls go from a further section to the holders of its room.
+	EndedCalls []*calls.Call
 
 	AdminRequest *AdminRequest
 	AdminReply   *AdminReply

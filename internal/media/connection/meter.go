@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/media/quality"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
@@ -14,6 +15,8 @@ const meterPeriod = 3 * time.Second
 // Meter counts the recent packets of one direction. Unlike an estimator, it attributes no loss to a cause.
 type Meter struct {
 	current, previous linkCounts
+	// untaken, added to current, is what TakeSample has not returned.
+	untaken quality.LinkSample
 }
 
 type linkCounts struct {
@@ -25,6 +28,7 @@ type linkCounts struct {
 // HandleTick starts a new period when one is due.
 func (m *Meter) HandleTick(now eventloop.Time) {
 	if now.Sub(m.current.startTime) >= meterPeriod {
+		m.addCurrent(&m.untaken, 1)
 		m.previous, m.current = m.current, linkCounts{startTime: now}
 	}
 }
@@ -52,3 +56,17 @@ func (m *Meter) GetFigures(now eventloop.Time) (packetCount int, lossRate float6
 
 // AddLoss counts a packet that has not arrived.
 func (m *Meter) AddLoss() { m.current.sentCount++ }
+
+// TakeSample returns the counts since the previous call.
+func (m *Meter) TakeSample() (sample quality.LinkSample) {
+	sample, m.untaken = m.untaken, quality.LinkSample{}
+	m.addCurrent(&sample, 1)
+	m.addCurrent(&m.untaken, -1)
+	return sample
+}
+
+func (m *Meter) addCurrent(sample *quality.LinkSample, factor int) {
+	sample.SentCount += int64(factor * m.current.sentCount)
+	sample.ReceivedCount += int64(factor * m.current.receivedCount)
+	sample.ReceivedBytes += int64(factor * m.current.receivedBytes)
+}

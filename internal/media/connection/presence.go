@@ -13,6 +13,8 @@ const (
 	// offlineTicks (700 ms) exceeds the 400 ms between packets of a silent microphone.
 	// It also exceeds a takeover, so that an owner that receives nothing is replaced before it reports its clients.
 	offlineTicks = 14
+	// overdueTicks (400 ms) exceeds the 250 ms between Chromium's feedback packets at a low bitrate.
+	overdueTicks = 8
 	// returnPeriod is how long after an outage a client's video may still be missing because of it.
 	returnPeriod = 10 * time.Second
 )
@@ -37,6 +39,9 @@ type Presence struct {
 func (p *Presence) HasJustReturned(now eventloop.Time) bool {
 	return p.ReturnTime != 0 && now.Sub(p.ReturnTime) < returnPeriod
 }
+
+// IsFeedbackOverdue reports whether the client has left packets unacknowledged for longer than any healthy one.
+func (p *Presence) IsFeedbackOverdue() bool { return p.UnacknowledgedTicks > overdueTicks }
 
 // RecordInput records a packet from the client, and reports whether it is the first.
 func (s *State) RecordInput() (isFirst bool) {

@@ -13,6 +13,7 @@ import (
 	"github.com/curvato/steadycall/internal/media/keyframe"
 	"github.com/curvato/steadycall/internal/media/parity"
 	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/media/quality"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/platform/sliceutil"
 	"github.com/curvato/steadycall/protocol"
@@ -53,6 +54,8 @@ type fallbackState struct {
 	coverUntil eventloop.Time
 	// fallbackEndTime is when the tile last released a fallback slot, or 0.
 	fallbackEndTime eventloop.Time
+	// meter finds the stalls of both streams together.
+	meter quality.TileMeter
 }
 
 func (t *tile) isFallback() bool { return t.parent != nil }

@@ -87,6 +87,9 @@ func (t *Track) Initialize(engine *Engine, id protocol.Track, audience Audience)
 // HandleNewTile restarts the prompt keyframe requests to a screen.
 func (t *Track) HandleNewTile() { t.unansweredCount = 0 }
 
+// IsPublished reports whether the sender has turned the source on.
+func (t *Track) IsPublished() bool { return t.isPublished }
+
 // IsScreen reports whether the track is a screen share.
 func (t *Track) IsScreen() bool { return t.ID.Source == protocol.SourceScreen }
 

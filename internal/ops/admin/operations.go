@@ -85,6 +85,7 @@ var operations = addCommandOperations(map[string]operation{
 	"mute":      {http.MethodPost, []string{"room", "identity", "sources"}, muteMember},
 	"mute-all":  {http.MethodPost, []string{"room", "sources"}, muteAll},
 	"send-data": {http.MethodPost, []string{"room", bodyParameter, "identity?", "topic?"}, sendData},
+	"calls":     newReadOperation([]string{"text"}, searchCalls),
 	"remove": {http.MethodPost, []string{"room", "identity"}, func(core *gateway.Gateway, values []string, checkClient gateway.Precondition, done reply) {
 		core.RemoveMember(values[0], values[1], forwardTo[wire.Enforcement](done), checkClient)
 	}},

@@ -5,16 +5,11 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/curvato/steadycall/internal/cluster/calls"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/forwarder"
 	"github.com/curvato/steadycall/protocol"
-)
-
-// Beyond these, a person notices the link.
-const (
-	noticeableLossRate  = 0.02
-	noticeableRTTMillis = 250
 )
 
 // Quality is the reply to GET quality. Bitrates are in bits per second, and loss rates are fractions of 1.
@@ -117,9 +112,9 @@ func (q *Quality) addFindings(media *forwarder.ParticipantStats) {
 		addFinding(reason != "", "%d of %d tiles play below the requested size: %s.", limitedCounts[reason], len(q.Tiles), limitExplanations[reason])
 	}
 	addFinding(media.IsUplinkLimited, "The uplink, estimated at %d kbps, limits the video that the member sends.", media.UplinkEstimate/bwe.Kbps)
-	addFinding(media.DownlinkLossRate >= noticeableLossRate, "The downlink loses %.0f%% of packets, and their repair takes bitrate.", 100*media.DownlinkLossRate)
-	addFinding(media.UplinkLossRate >= noticeableLossRate, "The uplink loses %.0f%% of packets, which degrades what the others get.", 100*media.UplinkLossRate)
-	addFinding(q.RTTMillis != nil && media.RTTMillis >= noticeableRTTMillis, "The round trip takes %d ms.", media.RTTMillis)
+	addFinding(media.DownlinkLossRate >= calls.NoticeableLossRate, "The downlink loses %.0f%% of packets, and their repair takes bitrate.", 100*media.DownlinkLossRate)
+	addFinding(media.UplinkLossRate >= calls.NoticeableLossRate, "The uplink loses %.0f%% of packets, which degrades what the others get.", 100*media.UplinkLossRate)
+	addFinding(q.RTTMillis != nil && media.RTTMillis >= calls.NoticeableRTTMillis, "The round trip takes %d ms.", media.RTTMillis)
 	addFinding(q.IsMediaConnected && !q.IsProtected, "No standby is connected, so a node failure would need a rejoin.")
 	addFinding(len(q.Findings) == 0, "Nothing limits this member's quality.")
 }

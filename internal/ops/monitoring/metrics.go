@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/curvato/steadycall/internal/cluster/calls"
 	"github.com/curvato/steadycall/internal/cluster/store/member"
 	"github.com/curvato/steadycall/internal/gateway"
 	"github.com/curvato/steadycall/internal/ops/config"
@@ -170,9 +171,35 @@ func (w metricWriter) writeNode(status *control.Status) {
 	w.writeMetric("sfu_standby_rooms", "Rooms for which the node is the standby.", float64(len(status.StandbyRooms)))
 	w.writeMetric("sfu_takeovers_total", "Rooms taken from a failed owner.", float64(status.TakeoverCount))
 	w.writeMetric("sfu_handovers_total", "Rooms received in a planned move.", float64(status.HandoverCount))
+	w.writeCalls(&status.Calls)
 	for index := range status.Workers {
 		w.cloneWithLabel("worker", strconv.Itoa(index)).writeWorker(&status.Workers[index])
 	}
+}
+
+func (w metricWriter) writeCalls(metrics *calls.Metrics) {
+	for index, cause := range calls.Causes {
+		w.cloneWithLabel("cause", string(cause)).writeMetric("calls_total", "Calls that have ended, by what limited them most.", float64(metrics.CauseCounts[index]))
+	}
+	const stallHelp, lossHelp = "Stalled share of a call's video, as the node estimates it or the client reports it.", "Lost share of a call's packets."
+	w.cloneWithLabel("source", "node").writeCallHistogram("call_video_stall_ratio", stallHelp, &metrics.NodeStall)
+	w.cloneWithLabel("source", "client").writeCallHistogram("call_video_stall_ratio", stallHelp, &metrics.ClientStall)
+	w.cloneWithLabel("direction", "downlink").writeCallHistogram("call_packet_loss_ratio", lossHelp, &metrics.DownlinkLoss)
+	w.cloneWithLabel("direction", "uplink").writeCallHistogram("call_packet_loss_ratio", lossHelp, &metrics.UplinkLoss)
+	w.writeCallHistogram("call_audio_loss_ratio", "Concealed share of a call's audio, as the client reports it.", &metrics.AudioLoss)
+	w.writeCallHistogram("call_round_trip_seconds", "Mean round trip of a call.", &metrics.RTT)
+	w.writeCallHistogram("call_failover_gap_seconds", "Mean time of a call from a node's failure until a path to the next node.", &metrics.FailoverGap)
+}
+
+func (w metricWriter) writeCallHistogram(name, help string, histogram *calls.Histogram) {
+	if histogram.Bounds == nil {
+		return
+	}
+	buckets := map[float64]uint64{}
+	for index, bound := range histogram.Bounds {
+		buckets[bound] = histogram.Counts[index]
+	}
+	w.metrics <- prometheus.MustNewConstHistogram(prometheus.NewDesc("steadycall_"+name, help, nil, w.labels), histogram.Count, histogram.Sum, buckets)
 }
 
 func (w metricWriter) writeWorker(worker *mediaplane.ProbeReply) {

@@ -19,6 +19,8 @@ func (n *Node) handleAdminRequest(address string, request *wire.AdminRequest) {
 		reply(wire.AdminReply{Coverage: n.measureCoverage()})
 	case request.Action == wire.AdminListTakeovers:
 		reply(wire.AdminReply{Takeovers: slices.Clone(n.takeovers.recent)})
+	case request.Action == wire.AdminSearchCalls:
+		n.searchCalls(request.SearchText, reply)
 	case r == nil:
 		n.denyRoom(address, request.Room, request.Epoch)
 	default:

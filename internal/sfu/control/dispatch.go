@@ -70,7 +70,10 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 	case envelope.Detach != nil:
 		n.rosters.HandleDetach(address, envelope.Detach.AttachmentID)
 	case envelope.Replication != nil:
+		n.history.AddCopies(envelope.Replication.EndedCalls...)
 		n.handleReplication(address, envelope.Replication)
+	case envelope.EndedCalls != nil:
+		n.history.AddCopies(envelope.EndedCalls...)
 	case envelope.ReplicationAck != nil:
 		n.handleReplicationAck(envelope.ReplicationAck)
 	case envelope.StandbyPath != nil:
@@ -112,6 +115,8 @@ func (n *Node) HandleEvent(event mediaplane.Event) {
 	switch event := event.(type) {
 	case mediaplane.ProbeReply:
 		n.handleProbeReply(event)
+	case mediaplane.QualitySampled:
+		n.handleSamples(event.Samples)
 	case mediaplane.SessionStats:
 		n.workers.HandleStats(event)
 	case mediaplane.PathChanged:

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 
+	"github.com/curvato/steadycall/internal/cluster/calls"
 	"github.com/curvato/steadycall/internal/cluster/generation"
 	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/placement"
@@ -111,6 +112,7 @@ type Node struct {
 	renewer      *lookup.Renewer
 	scanner      *cleanup.Scanner
 	archive      *generation.Archive
+	history      *calls.History
 	dismissals   dismissals
 	rosters      *room.Service
 	sections     *section.Service
@@ -153,7 +155,9 @@ func New(config Config) *Node {
 	n.clock.Start()
 	n.retirements = registry.NewRetirements(n.loop, n.store, n.handleRetirement)
 	n.startReplication()
+	n.history = calls.NewHistory(n.loop, n.logger)
 	n.rosters = room.NewService(room.Config{
+		Node: calls.Node{Name: config.Name, Region: config.Region}, History: n.history,
 		Loop: n.loop, GetRunningTime: n.monitor.GetRunningTime, Gateways: n.gateways, NewGrant: n.newGrant,
 		Clock: n.clock, GetGeneration: n.store.GetOpenRecord, IsStoreFailing: n.store.IsFailing,
 		IsStoreRecovering: n.store.IsRecovering, IsAnyRegionCutOff: n.isAnyRegionCutOff,

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/calls"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/wire"
@@ -49,6 +50,8 @@ type ownedRoom struct {
 	isRecovered bool
 	sizeLimit   detector.RoomSizeLimit
 	dampedUntil eventloop.Time
+	// unsentCalls wait for sendCallsToHub.
+	unsentCalls []*calls.Call
 
 	// participantCount, reservedCount, hintedCount and replicatedCount are the room's part of the node's sums.
 	participantCount, reservedCount, hintedCount, replicatedCount int

@@ -3,6 +3,7 @@ package control
 import (
 	"slices"
 
+	"github.com/curvato/steadycall/internal/cluster/calls"
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/media/profile"
@@ -38,6 +39,8 @@ type Status struct {
 	RejoinCount uint64
 	// EventCounters is served beside this Status, not in it.
 	EventCounters outbox.Counters `json:"-"`
+	// Calls describes the calls that have ended on the node.
+	Calls calls.Metrics `json:"-"`
 	// RecentTakeovers holds the latest 1,024 takeovers and handovers, oldest first.
 	RecentTakeovers []Takeover
 	// Workers holds the latest cumulative counters of each worker.
@@ -98,7 +101,7 @@ func (n *Node) GetStatus() Status {
 		IsDraining:     n.moves.IsDraining(), ParticipantCount: n.participantCount, Load: n.getLoad(), CPUUtilization: n.workers.GetUsage().Utilization,
 		TakeoverCount: n.takeovers.takeoverCount, HandoverCount: n.takeovers.handoverCount,
 		RefusalCount: n.refusalCount, RejoinCount: n.sections.GetRejoinCount(), EventCounters: n.rosters.GetEventCounters(),
-		RecentTakeovers: slices.Clone(n.takeovers.recent), Workers: n.workers.ListReplies(),
+		RecentTakeovers: slices.Clone(n.takeovers.recent), Workers: n.workers.ListReplies(), Calls: n.history.GetMetrics(),
 	}
 	for _, room := range n.rooms.ListValues() {
 		roomStatus := RoomStatus{

@@ -45,7 +45,7 @@ func (s *standbyRoom) promote(isPlanned bool) {
 	}
 	r.media.Inherit(r.takeover, status.LastSerial)
 	for _, state := range s.replica.ListMembers() {
-		r.roster.InheritMember(state)
+		r.roster.InheritMember(state, r.takeover.FailureTime)
 		if m := r.media.GetMember(state.Record.ID); m != nil {
 			m.Inherit(s.owner.Epoch)
 		}

@@ -3,6 +3,7 @@ package outbox
 import (
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/calls"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -34,6 +35,8 @@ type Event struct {
 	Reason protocol.LeaveReason `json:"reason,omitempty"`
 	// RoomState is set in EventRoomUpdated.
 	RoomState protocol.RoomState `json:"roomState,omitzero"`
+	// Call is set for EventMemberLeft, unless the record was lost with its nodes.
+	Call *calls.Summary `json:"call,omitempty"`
 }
 
 // RetryAfterError is a failed delivery whose receiver has asked for no further attempt within Delay.

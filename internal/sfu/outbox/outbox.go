@@ -17,6 +17,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/calls"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/protocol"
@@ -34,6 +35,8 @@ const (
 	// progressDelay is how long the record of a delivery waits to share another
 	// write. A longer one saves writes, and repeats more events after a crash.
 	progressDelay = 5 * time.Second
+	// The leave of a member in a further section waits up to callTimeout for that section's record of the call.
+	callTimeout, callPollInterval = 2 * time.Second, 20 * time.Millisecond
 )
 
 // Config is the environment of an Outbox.
@@ -44,6 +47,8 @@ type Config struct {
 	// GetRunningTime is a clock that stops while the process is stalled.
 	GetRunningTime func() eventloop.RunningTime
 	GetGeneration  func() string
+	// GetCall returns the ended call of the member with record, or nil.
+	GetCall func(record *roster.Record) *calls.Call
 	// PostEvent makes one attempt, and later calls done on Loop. If it is nil, the room has no events.
 	PostEvent func(event Event, done func(isRetryable bool, err error))
 	// Counters may be shared with other rooms.
@@ -68,6 +73,7 @@ type Outbox struct {
 // queuedEvent has no ID until it is posted, because a takeover can queue thousands in one callback.
 type queuedEvent struct {
 	Event
+	record     *roster.Record
 	changeTime eventloop.WallTime
 	// queueTime is from Config.GetRunningTime, so a pause of this node uses up no retries.
 	queueTime eventloop.RunningTime
@@ -137,7 +143,7 @@ func (o *Outbox) queueEvent(kind EventKind, change *roster.Change, member *proto
 		Kind: kind, Room: o.config.Room, RosterVersion: change.Version,
 		Time: change.Time.ToStandard().UTC(), Member: member, Reason: change.Reason,
 		Generation: o.config.GetGeneration(),
-	}, change.Time, o.config.GetRunningTime()})
+	}, &change.Record, change.Time, o.config.GetRunningTime()})
 }
 
 func (e queuedEvent) buildEvent() Event {
@@ -152,6 +158,16 @@ func (o *Outbox) getOldestAge() time.Duration {
 }
 
 func (o *Outbox) postOldest() {
+	if event := &o.queue[0]; event.Kind == EventMemberLeft && event.Call == nil {
+		if call := o.config.GetCall(event.record); call != nil {
+			ended := *call
+			ended.Reason = event.Reason
+			event.Call = ended.Summarize()
+		} else if event.record.Section != 0 && o.getOldestAge() < callTimeout {
+			o.postTimer.SetAfter(callPollInterval)
+			return
+		}
+	}
 	isLastAttempt := o.getOldestAge() >= eventRetryPeriod
 	o.config.PostEvent(o.queue[0].buildEvent(), func(isRetryable bool, err error) {
 		if o.writer != nil {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/calls"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
@@ -39,6 +40,7 @@ func claimRoom(target memstore.Client, failure error) *testOwner {
 		Loop: loop, Logger: slog.New(slog.DiscardHandler), Room: "room", Counters: &o.counters,
 		GetRunningTime: func() eventloop.RunningTime { return eventloop.RunningTime(loop.Now()) },
 		GetGeneration:  func() string { return "1" },
+		GetCall:        func(*roster.Record) *calls.Call { return nil },
 		PostEvent: func(event outbox.Event, done func(bool, error)) {
 			o.attempts = append(o.attempts, event)
 			done(true, o.failure)

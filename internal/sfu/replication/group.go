@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"github.com/curvato/steadycall/internal/cluster/calls"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/media/profile"
@@ -173,6 +174,13 @@ func (g *Group) MarkChanged(id protocol.MemberID, isUrgent bool) {
 			link.changeDueTime = 0
 			link.scheduleMessage()
 		}
+	}
+}
+
+// AddEndedCall copies call to the standbys, with the removal of its member.
+func (g *Group) AddEndedCall(call *calls.Call) {
+	for _, link := range g.standbys {
+		link.endedCalls = append(link.endedCalls, call)
 	}
 }
 

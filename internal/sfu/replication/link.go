@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/calls"
 	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/sorted"
@@ -43,6 +44,8 @@ type Link struct {
 	ackedVersion                              uint64
 	sequence, ackedSequence, snapshotSequence uint64
 	changedIDs                                sorted.Map[protocol.MemberID, protocol.MemberID]
+	// endedCalls go with the next changes.
+	endedCalls []*calls.Call
 	// changeDueTime is when changedIDs must be sent to a standby of the second rank.
 	changeDueTime eventloop.Time
 	rosterCursor  roster.DeltaCursor
@@ -202,6 +205,10 @@ func (l *Link) takeChanges(message *wire.Replication) {
 			message.RemovedIDs = append(message.RemovedIDs, id)
 			l.removePath(id)
 		}
+	}
+	count := min(len(l.endedCalls), eventloop.StepSize)
+	if message.EndedCalls, l.endedCalls = l.endedCalls[:count:count], l.endedCalls[count:]; len(l.endedCalls) == 0 {
+		l.endedCalls = nil
 	}
 	l.changeDueTime = l.group.loop.Now().Add(secondStandbyInterval)
 	if message.IsPartial = l.changedIDs.GetCount() > 0; message.IsPartial {

@@ -1,6 +1,7 @@
 package room
 
 import (
+	"github.com/curvato/steadycall/internal/cluster/calls"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
@@ -44,6 +45,7 @@ type Member struct {
 	state      wire.MemberState
 	attachment *attachment
 	sender     senderState
+	recorder   calls.Recorder
 	// pacedUpdate stages the update that waits in the room's pacedMembers, or is nil.
 	pacedUpdate func()
 	// presenceTime is when the member last had signalling or media, or when this node
@@ -61,6 +63,7 @@ type Member struct {
 // addMember adds the member with record, whose state the caller sets.
 func (r *Room) addMember(record *roster.Record) *Member {
 	m := &Member{room: r, presenceTime: r.service.config.GetRunningTime()}
+	m.recorder = calls.NewRecorder(&m.state.Call)
 	m.media = r.host.AddMember(record, m)
 	r.members.Put(record.ID, m)
 	if record.Section == r.sectionIndex {
@@ -78,10 +81,19 @@ func (r *Room) visitMembers(visit func(*Member)) {
 	}, nil)
 }
 
-// InheritMember adds a member from the replica of a room that has been taken over.
-func (r *Room) InheritMember(state *wire.MemberState) {
+// InheritMember adds a member from the replica of a room that has been taken over. failureTime is 0 in a planned move.
+func (r *Room) InheritMember(state *wire.MemberState, failureTime eventloop.Time) {
 	m := r.addMember(&state.Record)
 	m.state, m.presenceTime = *state, m.presenceTime.Add(-state.AbsenceDuration)
+	if !m.isLocal() {
+		return
+	}
+	if state.Call.StartTime == 0 {
+		// The previous owner runs a program without records.
+		m.recorder.Start(r.service.config.Node, r.loop.GetWallTime(), true)
+	} else {
+		m.recorder.Inherit(r.service.config.Node, r.loop.Now(), failureTime)
+	}
 }
 
 // GetState returns the replicated state, whose address is constant. The Media writes its Session and HasOwnOutage.
@@ -117,6 +129,9 @@ func (r *Room) putMember(record *roster.Record) {
 		}
 		if !m.hasJoinedThisOwner && record.Section == r.sectionIndex {
 			r.host.HandleUnreplicatedMember(record.ID, false)
+		}
+		if record.Section == r.sectionIndex {
+			m.recorder.Start(r.service.config.Node, r.loop.GetWallTime(), !m.hasJoinedThisOwner)
 		}
 		m.state.Attempt = record.JoinAttempt
 	} else if m.state.Record == *record {
@@ -183,6 +198,8 @@ func (m *Member) handleRequest(message *protocol.ClientMessage) {
 	r := m.room
 	switch {
 	case m.media.HandleRequest(message):
+	case message.Ping != nil && message.Ping.Playback != nil:
+		m.recorder.HandlePlayback(r.loop.GetWallTime(), *message.Ping.Playback)
 	case message.Subscribe != nil:
 		m.handleSubscription(*message.Subscribe)
 	case r.isFollower():

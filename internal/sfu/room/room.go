@@ -19,6 +19,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/calls"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/sorted"
@@ -56,6 +57,8 @@ type Host interface {
 	CheckSections(restriction wire.SectionRestriction, memberIDs []protocol.MemberID) wire.Enforcement
 	// HandleLeaveAck takes a former member of a further section, whose client has requested or acknowledged its leave.
 	HandleLeaveAck(record *roster.Record)
+	// HandleCallEnd takes the call of a former member whose media this node has forwarded.
+	HandleCallEnd(call *calls.Call)
 }
 
 // Admission is the decision on a join.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/calls"
 	"github.com/curvato/steadycall/internal/cluster/generation"
 	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/roster"
@@ -103,6 +104,7 @@ func newOwner(target memstore.Client, epoch profile.Epoch) *testOwner {
 		IsStoreFailing:    func() bool { return false },
 		IsStoreRecovering: func() bool { return false },
 		SettleOutage:      func() {},
+		History:           calls.NewHistory(loop, slog.New(slog.DiscardHandler)),
 		GetPayloadCache:   func(string) *datalog.PayloadCache { return &datalog.PayloadCache{} },
 	}).NewRoom("room", epoch, slog.New(slog.DiscardHandler), o, absentHolders{})
 	return o
@@ -155,7 +157,7 @@ func TestResumeAfterATakeoverIsProvisionalUntilTheClaim(t *testing.T) {
 	first, id := newOwnerWithMember(t)
 	second := newOwner(first.store, 2)
 	second.Inherit(first.GetVersion(), wire.DataStatus{})
-	second.InheritMember(first.member.GetState())
+	second.InheritMember(first.member.GetState(), 0)
 	second.attachClient(id, 2)
 	second.store.Loop.RunFor(time.Minute)
 	if len(second.joined) != 1 || !second.joined[0].IsProvisional {
@@ -178,3 +180,5 @@ func TestDetachedMemberLeavesOnlyAfterItsTimeout(t *testing.T) {
 		t.Error("the member has not left 2 s after MemberTimeout")
 	}
 }
+
+func (*testOwner) HandleCallEnd(*calls.Call) {}

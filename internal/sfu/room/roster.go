@@ -3,6 +3,7 @@ package room
 import (
 	"slices"
 
+	"github.com/curvato/steadycall/internal/cluster/calls"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
@@ -39,6 +40,7 @@ func (r *Room) SetWriter(writer *roster.Writer) {
 	r.outbox.Open(outbox.Config{
 		Loop: r.loop, Logger: r.logger, Room: r.name, GetRunningTime: config.GetRunningTime,
 		GetGeneration: func() string { return config.GetGeneration().ID },
+		GetCall:       func(record *roster.Record) *calls.Call { return config.History.GetCall(r.getCallKey(record)) },
 		PostEvent:     postEvent, Counters: &r.service.eventCounters,
 	}, writer)
 	r.loadEnforcement()
@@ -51,6 +53,8 @@ func (r *Room) LoadRoster(previous roster.Header) {
 	for _, member := range r.members.ListValues() {
 		member.sendMissingChanges()
 		if r.writer.Committed.GetMember(member.state.Record.ID) == nil {
+			member.recorder.RevertTakeover()
+			member.endCall(r.findLeave(&member.state.Record))
 			member.remove()
 		} else {
 			member.sendChangedRights()
@@ -113,6 +117,7 @@ func (r *Room) handleCommit(changes []roster.Change) {
 				// Its client has requested a leave, which another one has overtaken.
 				r.recordLeaveAck(&change.Record)
 			}
+			m.endCall(change)
 			m.remove()
 		} else {
 			r.putMember(&change.Record)

@@ -1,6 +1,7 @@
 package room
 
 import (
+	"github.com/curvato/steadycall/internal/cluster/calls"
 	"github.com/curvato/steadycall/internal/cluster/generation"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/storeclock"
@@ -35,6 +36,10 @@ type Config struct {
 	// TrackRetirement follows the process with grant from now on, and reports whether it is known to be retired.
 	TrackRetirement func(grant roster.Grant) bool
 	SendDismissal   func(dismissal *wire.Dismissal)
+
+	// Node describes this node in the records of calls, and History takes those that end.
+	Node    calls.Node
+	History *calls.History
 
 	DataRates       datalog.Rates
 	GetPayloadCache func(room string) *datalog.PayloadCache

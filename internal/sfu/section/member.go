@@ -4,6 +4,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/media/forwarder"
 	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/media/quality"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/detector"
 	"github.com/curvato/steadycall/internal/sfu/gatewaylink"
@@ -21,6 +22,9 @@ type Entry interface {
 	MarkChanged(isUrgent bool)
 	// HasJoinedThisOwner reports whether this node has committed the member's join.
 	HasJoinedThisOwner() bool
+	// AddSample and HandleNomination add to the record of the member's call.
+	AddSample(sample *quality.Sample, isSilent bool)
+	HandleNomination()
 }
 
 // Member is the media side of a member. It implements room.Media.
@@ -51,6 +55,11 @@ func (m *Member) isProtected() bool {
 
 // Inherit continues the replicated session of the owner with previousEpoch, if that is possible.
 func (m *Member) Inherit(previousEpoch profile.Epoch) { m.negotiator.Inherit(previousEpoch) }
+
+// AddSample takes the worker's sample of the session.
+func (m *Member) AddSample(sample *quality.Sample, isSilent bool) {
+	m.entry.AddSample(sample, isSilent)
+}
 
 // Update implements room.Media.
 func (m *Member) Update() {

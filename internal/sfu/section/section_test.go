@@ -9,6 +9,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/media/quality"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/detector"
 	"github.com/curvato/steadycall/internal/sfu/gatewaylink"
@@ -116,3 +117,6 @@ func TestSpeakersAreIncompleteUntilARejoiningSenderIsHeard(t *testing.T) {
 		t.Error("the list is still incomplete after the sender's media has arrived")
 	}
 }
+
+func (*testEntry) AddSample(*quality.Sample, bool) {}
+func (*testEntry) HandleNomination()               {}

@@ -65,6 +65,7 @@ func (m *Member) startSession() {
 		standbyEpochs = append(standbyEpochs, link.Epoch)
 	}
 	s.service.RecordStart()
+	m.state.Call.SessionCount++
 	m.attempt, m.standbyOnlyTime = detector.ConnectionAttempt{}, 0
 	s.lastSerial++
 	m.negotiator.Start(s.lastSerial, standbyEpochs)
@@ -94,6 +95,9 @@ func (m *Member) resumeSession(request *wire.Attach) {
 // HandlePathChange takes the worker's report on the session's path.
 func (m *Member) HandlePathChange(event mediaplane.PathChanged) {
 	m.getSession().HandlePathChange(event)
+	if event.State == mediaplane.PathNominated {
+		m.entry.HandleNomination()
+	}
 	if event.State == mediaplane.PathFailed {
 		m.replaceSession("the media transport failed: " + event.Cause)
 	}

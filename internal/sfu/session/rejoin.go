@@ -40,6 +40,9 @@ func (n *Negotiator) HandleRejoin(request *protocol.Rejoin) Action {
 		now.Sub(max(s.firstRequestTime, s.unreachableTime)) >= restartTimeout {
 		return ActionReplace
 	}
+	if !isRepeat {
+		n.state.Call.RestartCount++
+	}
 	if s.state.Replica != nil {
 		s.rejoinCount++
 		s.holdTimeout, s.repeatEndTime = rejoinHoldTimeout, now.Add(repeatPeriod)

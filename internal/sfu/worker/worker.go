@@ -82,6 +82,9 @@ type Worker struct {
 	sendBuffer         []byte
 	relay              relayState
 	strayPacer         pacer.Pacer
+	// sampleTime and sampleCount are those of the latest QualitySampled.
+	sampleTime  eventloop.Time
+	sampleCount int
 }
 
 // New returns a Worker with no rooms.
@@ -161,6 +164,7 @@ func (w *Worker) HandleCommand(command mediaplane.Command) {
 		reply.BusyTime, reply.SheddingLevel = w.config.ReadBusyTime(), w.engine.UpdateShedding()
 		reply.Backlog = w.engine.GetBacklog()
 		w.config.Emit(reply)
+		w.emitSamplesIfDue()
 	}
 }
 

@@ -1,0 +1,71 @@
+package egress
+
+import (
+	"time"
+
+	"github.com/curvato/steadycall/internal/media/quality"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/protocol"
+)
+
+const (
+	// sendTimeMargin is the usual time between the departure of a tile's newest frame and its observation.
+	sendTimeMargin = 30 * time.Millisecond
+	// tileStartTime covers the first keyframe of a new tile, and of each tile after a takeover.
+	tileStartTime = 2 * time.Second
+)
+
+var pauseCauses = map[protocol.PauseReason]quality.Cause{
+	protocol.PauseDownlink: quality.CauseDownlink, protocol.PauseSender: quality.CauseSender,
+	protocol.PauseOverload: quality.CauseOverload, protocol.PauseNoSlot: quality.CauseClient, protocol.PauseCodec: quality.CauseClient,
+}
+
+// SampleTiles adds the elapsed time of each camera tile to sample. A still screen sends no frames, so screens do not count.
+func (r *Receiver) SampleTiles(sample *quality.Sample, now eventloop.Time, elapsed time.Duration) {
+	// A frame is timely if it was captured at deadlineTime or later, and the client still acknowledges packets.
+	deadlineTime := now.Add(-r.downlink.GetSlack(now, now) - sendTimeMargin)
+	for _, t := range r.view.tiles {
+		if t.track.IsScreen() || t.paused != "" && !t.track.IsPublished() {
+			t.meter = quality.TileMeter{}
+			continue
+		}
+		state, progress := quality.TileState{SenderID: t.track.ID.MemberID, IsPaused: t.paused != ""}, &t.progress
+		if t.fallback != nil && t.fallback.progress.sentTime > progress.sentTime {
+			progress = &t.fallback.progress
+		}
+		gapTime := t.meter.GetGapTime()
+		if !state.IsPaused && progress.sentTime > max(gapTime, deadlineTime) && !r.Presence.IsFeedbackOverdue() {
+			state.FirstTime, state.LastTime = progress.sentTime, progress.sentTime
+			if progress.previousTime > gapTime {
+				state.FirstTime = progress.previousTime
+			}
+		} else {
+			state.Cause = t.findStallCause(now)
+		}
+		t.meter.AddObservation(sample, now, elapsed, state)
+	}
+}
+
+// findStallCause returns why the tile is paused, or has been sent no timely frame. It names a link only on evidence against that link.
+func (t *tile) findStallCause(now eventloop.Time) quality.Cause {
+	r, link, source := t.receiver, &t.receiver.downlink, t.track
+	isSenderImpaired := now.Sub(source.FrameTime) > quality.MaxFrameGap || source.Sender != nil && source.Sender.IsUnsteady(now)
+	switch {
+	case now.Sub(r.TakeoverTime) < tileStartTime:
+		return quality.CauseFailover
+	case now.Sub(t.startTime) < tileStartTime:
+		return quality.CauseUnknown
+	case t.paused != "":
+		return pauseCauses[t.getState().Paused]
+	case r.GetShedding().DroppedTemporalCount > 0 || link.IsCapped():
+		return quality.CauseOverload
+	case r.Presence.IsFeedbackOverdue() || link.HasQueue() || link.GetBacklog(now) > quality.MaxFrameGap/2:
+		return quality.CauseDownlink
+	case isSenderImpaired:
+		return quality.CauseSender
+	case link.IsLossy() || link.IsLimited():
+		return quality.CauseDownlink
+	default:
+		return quality.CauseUnknown
+	}
+}
