@@ -25,6 +25,7 @@ export const BEACON_STREAM_ID = 'beacon';
 /** @typedef {'camera' | 'screen'} VideoSource */
 /** @typedef {'microphone' | VideoSource} Source */
 /** @typedef {Record<Source, boolean>} Publishing */
+/** @typedef {Record<'videoMs' | 'stalledMs' | 'audioMs' | 'concealedMs' | 'cpuLimitedMs', number>} Playback */
 /** @typedef {{publish: boolean, subscribe: boolean, data: boolean, host?: boolean}} Rights */
 /** @typedef {'mute' | 'mute-all' | 'remove' | 'end'} CommandAction */
 /** @typedef {{sequence: number, action: CommandAction, identity?: string, sources?: Partial<Publishing>}} Command */
@@ -117,7 +118,7 @@ export const BEACON_STREAM_ID = 'beacon';
  * @property {{rosterVersion: number}} [sync]
  * @property {{rosterVersion: number, confirmed?: boolean, left?: boolean}} [applied]
  * @property {{token?: string, requestId?: string}} [leave]
- * @property {{ mediaSilent?: boolean }} [ping]
+ * @property {{ mediaSilent?: boolean, playback?: Playback }} [ping]
  */
 
 /** @typedef {(message: ClientMessage) => void} SendMessage */

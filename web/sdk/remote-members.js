@@ -3,6 +3,7 @@
 /** @import { Data, LeaveReason, Member, SendMessage, Tile, TileState } from './protocol.js' */
 import { RemoteParticipant } from './participant.js';
 import { SlotRouter } from './slots.js';
+import { StallMeter } from './stall-meter.js';
 import { Subscriber } from './subscriber.js';
 import { RemoteVideoTrack } from './track.js';
 
@@ -12,6 +13,7 @@ export class RemoteMembers {
   participants = new Map();
   slotRouter = new SlotRouter((error) => this.#events.emit('error', error));
   subscriber;
+  stallMeter = new StallMeter();
   #events;
   #handleBlockedPlayback;
   /**
@@ -100,12 +102,14 @@ export class RemoteMembers {
       else this.#events.emit('trackResumed', track);
     }
     this.slotRouter.setAssignments(slotIndexes, fallbackSlotIndexes);
+    this.stallMeter.setTracks([...slotIndexes.keys()]);
   }
 
   close() {
     for (const participant of this.participants.values()) this.#unpublishTracks(participant);
     this.participants.clear();
     this.#tiles = [];
+    this.stallMeter.setTracks([]);
     this.subscriber.close();
     this.slotRouter.close();
   }

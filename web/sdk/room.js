@@ -11,6 +11,7 @@ import { SteadycallError } from './errors.js';
 import { LocalParticipant } from './local-participant.js';
 import { MediaSupervisor } from './media.js';
 import { Membership } from './membership.js';
+import { PlaybackReporter } from './playback-reporter.js';
 import { SOURCES } from './protocol.js';
 import { rateConnection } from './quality.js';
 import { SilenceTimer } from './silence-timer.js';
@@ -92,6 +93,7 @@ export class Room extends Emitter {
     handleRejoinEnd: () => this.#finishReconnecting(),
     handleError: (error) => this.emit('error', error),
   });
+  #playback = new PlaybackReporter(this.#send, () => this.getStats(), this.#members.stallMeter);
   #link = { roundTripMs: 0, downlinkBitrate: 0, hasPausedVideo: false, isSilent: false };
   #silenceTimer = new SilenceTimer();
   /** The server's latest list, which is not ordered with the roster. */
@@ -190,6 +192,8 @@ export class Room extends Emitter {
     if (!this.#membership?.mayHaveJoined) return end();
     this.#joined.reject(error);
     const isRepeated = this.#membership.isLeaving;
+    this.#playback.sendReport();
+    this.#playback.close();
     this.#membership.requestLeave();
     if (isRepeated) return this.#ended.promise;
     this.#media.close();
@@ -305,6 +309,7 @@ export class Room extends Emitter {
     // A listener can have called disconnect(), which rejects connect().
     if (this.state === 'connecting' && !this.#membership?.isLeaving) {
       this.#expectPacket(FIRST_PACKET_TIMEOUT_MS);
+      this.#playback.start();
       this.#setState('connected');
       this.#joined.resolve();
     }
@@ -441,7 +446,7 @@ export class Room extends Emitter {
     this.#hasEnded = true;
     const previousState = this.state;
     this.#membership?.commands.close(reason);
-    for (const part of [this.#membership, this.#media, this.#members, this.#audio]) part?.close();
+    for (const part of [this.#membership, this.#media, this.#members, this.#audio, this.#playback]) part?.close();
     this.localParticipant.close();
     this.#silenceTimer.cancelTimeout();
     this.#speakers = { activeIds: [], dominantId: 0 };

@@ -5,7 +5,7 @@ import (
 	"io/fs"
 )
 
-//go:embed page/index.html page/status.css page/status.js
+//go:embed page/index.html page/status.css page/*.js
 var pageFiles embed.FS
 
 // GetPageFiles returns the sources of the page at PagePath. The page holds no data; it reads the API with the visitor's token.

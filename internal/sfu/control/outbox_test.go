@@ -29,6 +29,10 @@ func listUniqueEvents(t *testing.T, c *cluster) (descriptions []string) {
 	t.Helper()
 	byID := map[string]outbox.Event{}
 	for _, event := range c.Events {
+		// The store has no record of a call, so a repetition lacks it once every node with a copy has restarted.
+		if event.Call == nil {
+			event.Call = byID[event.ID].Call
+		}
 		if first, isRepeated := byID[event.ID]; isRepeated && !reflect.DeepEqual(first, event) {
 			t.Fatalf("event %+v was repeated as %+v", first, event)
 		} else if !isRepeated && event.Room == room {

@@ -3,6 +3,7 @@ package control
 import (
 	"iter"
 
+	"github.com/curvato/steadycall/internal/cluster/calls"
 	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
@@ -71,6 +72,7 @@ func (r *ownedRoom) newStandbyGroup() *replication.Group {
 	return replication.NewGroup(replication.GroupConfig{
 		Room: r.key.Name, Logger: r.logger, Peers: r.node.peers, Payloads: r.node.payloads,
 		Source: replicatedRoom{r}, Observer: replicatedRoom{r},
+		ListUndeliveredCalls: func() []*calls.Call { return r.roster.GetOutbox().ListCalls() },
 	})
 }
 

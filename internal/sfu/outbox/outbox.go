@@ -104,6 +104,18 @@ func (o *Outbox) IsEmpty() bool { return len(o.queue) == 0 }
 // IsAdvancing reports whether events wait, and the receiver has not failed since it last accepted one.
 func (o *Outbox) IsAdvancing() bool { return !o.IsEmpty() && o.retryDelay == firstRetryDelay }
 
+// ListCalls returns the known calls of the leaves that wait.
+func (o *Outbox) ListCalls() (ended []*calls.Call) {
+	for index := range o.queue {
+		if event := &o.queue[index]; event.Kind == EventMemberLeft {
+			if call := o.config.GetCall(event.record); call != nil {
+				ended = append(ended, call)
+			}
+		}
+	}
+	return ended
+}
+
 // AddChanges queues the events of changes, which have just committed.
 func (o *Outbox) AddChanges(changes []roster.Change) {
 	if o.writer == nil {

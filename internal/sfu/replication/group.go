@@ -73,13 +73,14 @@ type Group struct {
 	// IsRelocating means that the caller is choosing the first standby for a move, so that Rebalance must not.
 	IsRelocating bool
 
-	peers    *Peers
-	payloads *Payloads
-	loop     *eventloop.Loop
-	logger   *slog.Logger
-	room     string
-	source   Source
-	observer Observer
+	peers                *Peers
+	payloads             *Payloads
+	loop                 *eventloop.Loop
+	logger               *slog.Logger
+	room                 string
+	source               Source
+	observer             Observer
+	listUndeliveredCalls func() []*calls.Call
 	// standbys is in epoch order. appointed replaces it once the new grants are committed.
 	standbys, appointed []*Link
 	lossTime            eventloop.Time
@@ -97,13 +98,15 @@ type GroupConfig struct {
 	Payloads *Payloads
 	Source   Source
 	Observer Observer
+	// ListUndeliveredCalls, if it is set, returns the ended calls that a new standby needs for the webhook.
+	ListUndeliveredCalls func() []*calls.Call
 }
 
 // NewGroup returns a Group without standbys.
 func NewGroup(config GroupConfig) *Group {
 	g := &Group{
 		peers: config.Peers, payloads: config.Payloads, loop: config.Peers.config.Loop, logger: config.Logger,
-		room: config.Room, source: config.Source, observer: config.Observer,
+		room: config.Room, source: config.Source, observer: config.Observer, listUndeliveredCalls: config.ListUndeliveredCalls,
 	}
 	g.peers.groups.Put(g.room, g)
 	return g

@@ -179,6 +179,9 @@ func (l *Link) SendChanges() {
 	}
 	if l.needsSnapshot {
 		l.needsSnapshot, l.snapshotSequence = false, l.sequence
+		if g.listUndeliveredCalls != nil {
+			l.endedCalls = append(l.endedCalls, g.listUndeliveredCalls()...)
+		}
 		for member := range g.source.IterateMembers() {
 			l.changedIDs.Put(member.Record.ID, member.Record.ID)
 		}

@@ -153,6 +153,7 @@ func (w *Worker) HandleCommand(command mediaplane.Command) {
 			w.config.Emit(mediaplane.SessionStats{Key: command.Key, RequestID: command.RequestID, Stats: s.getStats()})
 		}
 	case mediaplane.Probe:
+		w.emitSamplesIfDue()
 		w.engine.SetEgressShare(command.EgressShare)
 		reply := w.totals
 		reply.WorkerIndex, reply.Sequence = w.config.Index, command.Sequence
@@ -164,7 +165,6 @@ func (w *Worker) HandleCommand(command mediaplane.Command) {
 		reply.BusyTime, reply.SheddingLevel = w.config.ReadBusyTime(), w.engine.UpdateShedding()
 		reply.Backlog = w.engine.GetBacklog()
 		w.config.Emit(reply)
-		w.emitSamplesIfDue()
 	}
 }
 

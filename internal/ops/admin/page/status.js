@@ -1,17 +1,34 @@
 // The status page. It reads the server API, and inserts every value as text.
+/** @import { CallList } from './calls.js' */
+/** @import { Content } from './dom.js' */
+import { Actions } from './actions.js';
+import { renderCalls } from './calls.js';
+import {
+  createButton,
+  createElement,
+  createUnknown,
+  createWarning,
+  findElement,
+  formatBitrate,
+  formatShare,
+  renderContent,
+  renderFigures,
+  renderTable,
+} from './dom.js';
 
 /** Each refresh reads every room's header from the store. */
 const REFRESH_INTERVAL_MS = 5000;
 /** A figure becomes unknown if its request takes STALE_TIMEOUT_MS. The request goes on, since the gateway names the cause of a failure later. */
 const STALE_TIMEOUT_MS = 3000;
 const REQUEST_TIMEOUT_MS = 15_000;
+/** Each search asks every node, so it waits for a pause in the typing. */
+const SEARCH_DELAY_MS = 150;
 const MAX_LISTED_ROOMS = 50;
 /** The limit of GET takeovers. */
 const MAX_LISTED_TAKEOVERS = 200;
 const INVALID_TOKEN_MESSAGE = 'This is not a valid admin token for this cluster. Check that you pasted all of it.';
 
 /**
- * @typedef {string | number | Node} Content
  * @typedef {{participantCount: number, inheritedCount: number, capacity: number, draining: boolean, stalling: boolean, mediaSilent: boolean, mediaFault: boolean, storeUnreachable: boolean}} Load
  * @typedef {{mediaCount: number, protectedCount: number}} Coverage
  * @typedef {{name: string, address: string, zone: string, region?: string, up: boolean, full: boolean, registered: boolean, load: Load, coverage: Coverage | null}} ForwardingNode
@@ -34,58 +51,40 @@ const replies = {
   /** @type {Reply<Takeover[]>} */ takeovers: {},
   /** @type {Reply<{members: Member[]}>} */ members: {},
   /** @type {Reply<any>} */ quality: {},
+  /** @type {Reply<CallList>} */ calls: {},
 };
-const state = { selectedRoom: '', selectedIdentity: '', tokenError: '' };
+const state = { selectedRoom: '', selectedIdentity: '', searchText: '', searchTimer: 0, tokenError: '' };
 
-/** @param {string} selector */
-const findElement = (selector) => /** @type {HTMLInputElement} */ (document.querySelector(selector));
+const actions = new Actions((operation, parameters) => callApi('POST', operation, parameters), refreshPage);
 
-/** @param {string} tag @param {...Content} children */
-function createElement(tag, ...children) {
-  const element = document.createElement(tag);
-  element.append(...children.map((child) => (typeof child === 'number' ? child.toLocaleString() : child)));
-  return element;
+/** @param {string} method @param {string} operation @param {Record<string, string>} [parameters] @param {AbortSignal} [signal] */
+function callApi(method, operation, parameters, signal) {
+  return fetch(`../v1/admin/${operation}?${new URLSearchParams(parameters)}`, {
+    method,
+    headers: { Authorization: `Bearer ${sessionStorage.getItem('token')}` },
+    signal: AbortSignal.any([signal ?? [], AbortSignal.timeout(REQUEST_TIMEOUT_MS)].flat()),
+    // A browser makes a cacheable request wait for a pending one with the same URL.
+    cache: 'no-store',
+  });
 }
-
-/** @param {string} text */
-const createWarning = (text) => createElement('strong', text);
-
-const createUnknown = () => createWarning('unknown');
 
 /** @param {string} label @param {string} room @param {string} identity Empty to select only the room. */
 function createSelector(label, room, identity) {
-  const button = createElement('button', label);
-  // An unchanged button is kept across renders, so the selection must be part of its markup.
-  button.dataset.room = room;
-  button.addEventListener('click', async () => {
-    if (room !== state.selectedRoom) clearReply(replies.members);
-    clearReply(replies.quality);
-    Object.assign(state, { selectedRoom: room, selectedIdentity: identity });
-    renderPage();
-    await refreshSelection();
-    findElement(identity ? '#quality-section' : '#members-section').scrollIntoView({ block: 'start' });
-  });
-  return button;
+  return createButton(label, [room, identity], () => setSelection(room, identity));
 }
 
-/** Leaves an unchanged table alone, so that it keeps the keyboard focus.
- * @param {string} selector @param {string[]} headings @param {Content[][] | undefined} rows Undefined if unknown. */
-function renderTable(selector, headings, rows) {
-  const table = findElement(selector);
-  const updated = /** @type {HTMLElement} */ (table.cloneNode());
-  if (!rows?.length) updated.append(createElement('tr', createElement('td', rows ? 'None' : createUnknown())));
-  else updated.append(createElement('tr', ...headings.map((heading) => createElement('th', heading))));
-  updated.append(...(rows ?? []).map((row) => createElement('tr', ...row.map((cell) => createElement('td', cell)))));
-  if (!table.isEqualNode(updated)) table.replaceWith(updated);
-}
-
-/** @param {string} selector @param {Record<string, Content>} figures */
-function renderFigures(selector, figures) {
-  findElement(selector).replaceChildren(
-    ...Object.entries(figures).map(([name, value]) =>
-      createElement('div', createElement('dt', name), createElement('dd', value)),
-    ),
-  );
+/** Shows a room and one of its members, and makes the address link to them. Either may be empty.
+ * @param {string} room @param {string} identity */
+async function setSelection(room, identity) {
+  if (room !== state.selectedRoom) clearReply(replies.members);
+  clearReply(replies.quality);
+  Object.assign(state, { selectedRoom: room, selectedIdentity: identity });
+  const fragment = new URLSearchParams(identity ? { room, identity } : { room });
+  history.replaceState(null, '', room ? `#${fragment}` : location.pathname);
+  renderPage();
+  if (!room || !sessionStorage.getItem('token')) return;
+  await refreshSelection();
+  findElement(identity ? '#quality-section' : '#members-section').scrollIntoView({ block: 'start' });
 }
 
 /** Discards a reply and cancels its pending request.
@@ -110,12 +109,7 @@ async function refreshReply(operation, parameters) {
   const silenceMessage = 'the gateway has not answered';
   const staleTimer = setTimeout(() => setOutcome(undefined, reply.error ?? silenceMessage), STALE_TIMEOUT_MS);
   try {
-    const response = await fetch(`../v1/admin/${operation}?${new URLSearchParams(parameters)}`, {
-      headers: { Authorization: `Bearer ${sessionStorage.getItem('token')}` },
-      signal: AbortSignal.any([request.signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]),
-      // A browser makes a cacheable request wait for a pending one with the same URL.
-      cache: 'no-store',
-    });
+    const response = await callApi('GET', operation, parameters, request.signal);
     const body = await response.json().catch(() => undefined);
     if (request.signal.aborted) return;
     if (response.status === 401)
@@ -217,6 +211,7 @@ function renderNodes() {
       'Capacity',
       'Owned rooms',
       'Rooms as first standby',
+      'Action',
     ],
     nodes?.map((node) => [
       node.name,
@@ -228,6 +223,7 @@ function renderNodes() {
       ...roomsByRole.map((roomsByAddress) =>
         rooms ? (roomsByAddress.get(node.address)?.length ?? 0) : createUnknown(),
       ),
+      node.up && !node.load.draining ? actions.createDrainButton(node) : '',
     ]),
   );
 }
@@ -245,7 +241,7 @@ function describeHolders(addresses) {
 }
 
 function renderRooms() {
-  const filter = findElement('#filter').value.toLowerCase();
+  const filter = findElement('#filter').value.trim().toLowerCase();
   const rooms = replies.rooms.value
     ?.filter((room) => room.name.toLowerCase().includes(filter))
     .sort((a, b) => b.memberCount - a.memberCount);
@@ -274,6 +270,7 @@ function renderSelection() {
   const quality = replies.quality.value;
   findElement('#members-section').hidden = !room;
   findElement('#members-title').textContent = `Members of ${room}`;
+  renderContent('#room-actions', members?.length ? actions.listRoomButtons(room) : []);
   renderTable(
     '#members',
     ['Identity', 'Name', 'Publishing'],
@@ -287,6 +284,7 @@ function renderSelection() {
   );
   findElement('#quality-section').hidden = !identity;
   findElement('#quality-title').textContent = `Quality of ${identity}`;
+  renderContent('#member-actions', identity && quality !== null ? actions.listMemberButtons(room, identity) : []);
   /** @type {Content[]} */
   const findings = quality?.findings ?? [quality === null ? 'The member has left.' : createUnknown()];
   findElement('#findings').replaceChildren(...findings.map((finding) => createElement('li', finding)));
@@ -296,10 +294,10 @@ function renderSelection() {
       ? {
           'Downlink throughput': formatBitrate(quality.downlinkThroughput),
           'Downlink estimate': formatBitrate(quality.downlinkEstimate),
-          'Downlink loss': formatLossRate(quality.downlinkLossRate),
+          'Downlink loss': formatShare(quality.downlinkLossRate),
           'Uplink throughput': formatBitrate(quality.uplinkThroughput),
           'Uplink estimate': formatBitrate(quality.uplinkBitrate),
-          'Uplink loss': formatLossRate(quality.uplinkLossRate),
+          'Uplink loss': formatShare(quality.uplinkLossRate),
           'Round trip': quality.rttMs === null ? 'unknown' : `${quality.rttMs} ms`,
         }
       : {},
@@ -315,16 +313,6 @@ function renderSelection() {
       tile.paused ? createWarning(`paused (${tile.paused})`) : `${tile.forwardedHeight}p`,
     ]),
   );
-}
-
-/** @param {number | null} bitrate */
-function formatBitrate(bitrate) {
-  return bitrate === null ? 'unknown' : `${Math.round(bitrate / 1000)} kbps`;
-}
-
-/** @param {number | null} lossRate */
-function formatLossRate(lossRate) {
-  return lossRate === null ? 'unknown' : `${(100 * lossRate).toFixed(1)}%`;
 }
 
 function renderTakeovers() {
@@ -359,6 +347,11 @@ function renderPage() {
     Object.assign(findElement('#error'), { textContent: message, hidden: !message });
   renderNodes();
   renderRooms();
+  renderCalls(
+    state.searchText !== '' && (replies.calls.value !== undefined || replies.calls.error !== undefined),
+    replies.calls.value ?? undefined,
+    createSelector,
+  );
   renderSelection();
   renderTakeovers();
 }
@@ -379,6 +372,22 @@ function refreshPage() {
     return;
   }
   void Promise.all([refreshReply('nodes'), refreshReply('rooms'), refreshReply('takeovers'), refreshSelection()]);
+  if (state.searchText) void refreshReply('calls', { text: state.searchText });
+}
+
+function startSearch() {
+  state.searchText = findElement('#search').value.trim();
+  clearReply(replies.calls);
+  if (state.searchText) void refreshReply('calls', { text: state.searchText });
+  else renderPage();
+}
+
+/** Takes a token, a room and an identity from the address, and removes the token from it. */
+function readFragment() {
+  const fragment = new URLSearchParams(location.hash.slice(1));
+  setToken(fragment.get('token') ?? sessionStorage.getItem('token') ?? '');
+  const room = fragment.get('room') ?? '';
+  void setSelection(room, room && (fragment.get('identity') ?? ''));
 }
 
 /** @param {string} text A token, with any quotes around it, or empty to sign out. @param {string} [error] The reason for signing out. */
@@ -402,5 +411,9 @@ findElement('#sign-in').addEventListener('submit', (event) => {
 findElement('#filter').addEventListener('input', renderRooms);
 document.addEventListener('visibilitychange', refreshPage);
 setInterval(refreshPage, REFRESH_INTERVAL_MS);
-setToken(new URLSearchParams(location.hash.slice(1)).get('token') ?? sessionStorage.getItem('token') ?? '');
-history.replaceState(null, '', location.pathname);
+findElement('#search').addEventListener('input', () => {
+  clearTimeout(state.searchTimer);
+  state.searchTimer = setTimeout(startSearch, SEARCH_DELAY_MS);
+});
+addEventListener('hashchange', readFragment);
+readFragment();

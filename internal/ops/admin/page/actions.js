@@ -1,0 +1,66 @@
+// The administrator's actions.
+import { createButton, createWarning, renderContent } from './dom.js';
+
+/** @typedef {(operation: string, parameters: Record<string, string>) => Promise<Response>} PostOperation */
+
+export class Actions {
+  #post;
+  #handleChange;
+
+  /** @param {PostOperation} post @param {() => void} handleChange Called when an action has ended. */
+  constructor(post, handleChange) {
+    this.#post = post;
+    this.#handleChange = handleChange;
+  }
+
+  /** @param {string} room */
+  listRoomButtons(room) {
+    return [
+      this.#createButton('Mute all', `Mute everyone in ${room}`, 'mute-all', { room, sources: 'microphone' }),
+      this.#createButton('End for all', `End the meeting in ${room}`, 'end', { room }),
+    ];
+  }
+
+  /** @param {string} room @param {string} identity */
+  listMemberButtons(room, identity) {
+    const labels = { microphone: 'Mute', camera: 'Stop camera', screen: 'Stop share' };
+    return [
+      ...Object.entries(labels).map(([sources, label]) =>
+        this.#createButton(label, `Turn off the ${sources} of ${identity}`, 'mute', { room, identity, sources }),
+      ),
+      this.#createButton('Remove', `Remove ${identity} from ${room} and revoke their tokens`, 'remove', {
+        room,
+        identity,
+      }),
+    ];
+  }
+
+  /** @param {{name: string, address: string}} node */
+  createDrainButton({ name, address }) {
+    return this.#createButton('Drain', `Move all calls off ${name}, until it restarts`, 'drain', { node: address });
+  }
+
+  /** @param {string} label @param {string} description @param {string} operation @param {Record<string, string>} parameters */
+  #createButton(label, description, operation, parameters) {
+    return createButton(label, [operation, parameters], async () => {
+      if (!confirm(`${description}?`)) return;
+      renderContent('#outcome span', [`${description}: in progress.`]);
+      const problem = await this.#runOperation(operation, parameters);
+      renderContent('#outcome span', [problem ? createWarning(`${description}: ${problem}`) : `${description}: done.`]);
+      this.#handleChange();
+    });
+  }
+
+  /** Returns what keeps the operation from being confirmed, or the empty string.
+   * @param {string} operation @param {Record<string, string>} parameters */
+  async #runOperation(operation, parameters) {
+    try {
+      const response = await this.#post(operation, parameters);
+      if (response.status === 200) return '';
+      if (response.status === 202) return 'stored, but a lost node may not enforce it yet. Repeat it to check.';
+      return `not confirmed: ${(await response.json()).message}.`;
+    } catch {
+      return 'the gateway has not answered, so it may or may not have taken effect.';
+    }
+  }
+}

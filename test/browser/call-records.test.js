@@ -1,0 +1,52 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { launchChromium } from './harness/browsers.js';
+import { Call } from './harness/call.js';
+import { Cluster } from './harness/cluster.js';
+import { Link } from './harness/link.js';
+import { waitUntil } from './harness/process.js';
+
+test('the status page finds a person, acts on them, and explains their call after its node has failed', async (context) => {
+  const markupIdentity = '<img src=x> Zoë';
+  const cluster = await Cluster.start(context);
+  const call = new Call(cluster);
+  const chromium = await launchChromium(context);
+  const link = await Link.start(context, cluster.mediaAddresses, { roundTripMs: 60, loss: 0.06 });
+  await call.addClient(chromium, 'ada');
+  const zoe = await call.addClient(chromium, markupIdentity, { link });
+  await call.waitForMedia();
+  const fetchRecord = async () => {
+    const headers = { Authorization: `Bearer ${cluster.adminToken}` };
+    return (await (await fetch(`${cluster.gatewayUrls[0]}/v1/admin/calls?text=zoe`, { headers })).json()).calls[0];
+  };
+  await waitUntil('the browser has reported its audio', async () => (await fetchRecord()).call.client?.audioLoss >= 0);
+  const owner = await cluster.waitUntilProtected(call.room, 2);
+  cluster.failProcess(owner, 'SIGKILL');
+  await call.waitForMedia();
+
+  const page = await chromium.newPage();
+  page.on('dialog', (dialog) => void dialog.accept());
+  /** @param {string} selector @param {string} text */
+  const findText = (selector, text) => page.locator(`${selector} ::-p-text("${text}")`);
+  await page.goto(`${cluster.gatewayUrls[0]}/admin/`);
+  await page.goto(`${cluster.gatewayUrls[0]}/admin/#token=${cluster.adminToken}`);
+  await page.locator('#search').fill(' ZOE standup');
+  await findText('#calls', markupIdentity).wait();
+  await page.locator('#calls button').click();
+  await findText('#member-actions', 'Mute').click();
+  await findText('#outcome', 'done').wait();
+  await waitUntil('Zoë is muted', async () => (await zoe.getEvents('mutedByServer')).length > 0);
+  assert.equal(new URLSearchParams(new URL(page.url()).hash.slice(1)).get('identity'), markupIdentity);
+  await zoe.page.evaluate(() => probe.room.disconnect());
+  await findText('#calls', 'ended').wait();
+  await findText('#calls', `Server ${owner.name} failed`).wait();
+  assert.equal(await page.$('img'), null);
+  if (process.env.SCREENSHOT_PATH) await page.screenshot({ path: process.env.SCREENSHOT_PATH, fullPage: true });
+
+  const { reason, call: record } = await fetchRecord();
+  const summary = JSON.stringify(record);
+  context.diagnostic(summary);
+  assert.deepEqual([reason, record.takeovers, record.transport, record.partial], ['requested', 1, 'udp', false]);
+  for (const { lossRate } of [record.downlink, record.uplink]) assert.ok(lossRate > 0.03 && lossRate < 0.12, summary);
+  assert.ok(record.rttMs >= 60 && record.videoStall !== null && record.client.videoStall !== null, summary);
+});
