@@ -39,8 +39,6 @@ type roomEvidence struct {
 	silences, excusedSilences oldestSilences
 	// microphonesTime and rosterTime are those of beacon.Evidence.
 	microphonesTime, rosterTime eventloop.Time
-	// isSpeaking means that some member of this section speaks.
-	isSpeaking bool
 }
 
 // SetProof takes the control loop's latest proof. Without one that rises, the clients of a silent room rejoin.
@@ -133,19 +131,19 @@ func (e *roomEvidence) refreshCache(now eventloop.Time) {
 	}
 	e.silences = oldestSilences{{Time: now}, {Time: now}}
 	e.excusedSilences = e.silences
-	e.microphonesTime, e.isSpeaking = now, false
+	e.microphonesTime = now
 	for _, sender := range e.proof.Senders {
 		if !sender.Publishing.Microphone {
 			continue
 		}
 		input := e.getInput(sender.MemberID)
 		input.MemberID, input.Time = sender.MemberID, max(input.Time, sender.ConnectTime)
-		e.isSpeaking = e.isSpeaking || input.WasSpeaking && now.Sub(input.Time) < maxInputGap
 		if !sender.HasOwnOutage {
 			e.microphonesTime = min(e.microphonesTime, input.Time)
 		}
 		switch p := e.room.participantsByMember[sender.MemberID]; {
-		case p == nil && input.WasSpeaking:
+		case input.WasSpeaking && (p == nil || e.room.sections.isSpanning):
+			// That speech may not have reached the other partitions or sections.
 			input.Time = sender.ConnectTime
 		case p != nil && !p.uplink.Microphone.IsSilent:
 			// A failing network may pass the sender's other packets and drop its speech.

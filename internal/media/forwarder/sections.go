@@ -152,10 +152,9 @@ func (s *sectionSet) sendReport(now eventloop.Time) {
 		if s.heardTime = max(s.heardTime, e.microphonesTime); s.heardTime < report.Term.Start {
 			report.Term = beacon.Term{}
 		}
-		if rosterTime := max(e.proof.Roster.End, e.rosterTime); !e.isSpeaking {
-			report.SilenceTime = min(e.silences[0].Time, rosterTime)
-			report.ExcusedSilenceTime = min(e.excusedSilences[0].Time, rosterTime)
-		}
+		rosterTime := max(e.proof.Roster.End, e.rosterTime)
+		report.SilenceTime = min(e.silences[0].Time, rosterTime)
+		report.ExcusedSilenceTime = min(e.excusedSilences[0].Time, rosterTime)
 	}
 	s.bridge.SendReport(report)
 }

@@ -226,7 +226,9 @@ func (m *Member) hasOwnOutage() bool {
 func (m *Member) isMediaExpected() bool {
 	state, replica := m.state, m.state.Session.Replica
 	isOffline := replica != nil && replica.Media.IsOffline && !m.section.service.MediaPath.IsSilent()
-	isClosed := state.HasClosedConnection && (m.getSession() == nil || isOffline) &&
+	// Only the members of one section follow a standby together, so the other sections must miss one that may have.
+	mayHaveDeparted := m.section.isSpanning && m.departureTime != 0
+	isClosed := state.HasClosedConnection && !mayHaveDeparted && (m.getSession() == nil || isOffline) &&
 		(m.negotiator.GetConnectTime() != 0 || !m.negotiator.WasConnectingAtTakeover())
 	isNew := m.entry.HasJoinedThisOwner() && m.negotiator.GetConnectTime() == 0
 	return !isNew && !isClosed && !state.IsLeaving && !state.Record.IsSignallingOnly
