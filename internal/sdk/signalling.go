@@ -21,6 +21,9 @@ const (
 	// gateway that has not reported a live owner for replyTimeout.
 	probeInterval = 300 * time.Millisecond
 	replyTimeout  = 700 * time.Millisecond
+	// silentReplyTimeout applies while no packet arrives either. After the loss of a region, only a report through
+	// another gateway starts the takeover.
+	silentReplyTimeout = 500 * time.Millisecond
 	// It then dials a further gateway every dialInterval. The earlier connections stay open, so
 	// a slow link or a slow lookup loses no progress. A shorter interval adds load during an outage.
 	dialInterval = time.Second
@@ -236,7 +239,8 @@ func (s *signalling) getDialInterval() time.Duration {
 // probeGateway is called while media is missing, since the gateway may have failed together with the owner.
 func (s *signalling) probeGateway(isMediaSilent, needsOwner bool) {
 	now := s.client.loop.Now()
-	if needsOwner && !s.reachesOwner() && !s.isBacklogged() && s.mayDial() {
+	isOverdue := !s.reachesOwner() || isMediaSilent && s.unansweredTime != 0 && now.Sub(s.unansweredTime) >= silentReplyTimeout
+	if needsOwner && isOverdue && !s.isBacklogged() && s.mayDial() {
 		s.dialGateway()
 	}
 	for _, c := range s.connections {

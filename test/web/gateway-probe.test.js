@@ -83,6 +83,20 @@ test('a silent gateway is kept until a further one has joined', (context) => {
   assert.ok(signalling.reachesOwner);
 });
 
+test('a further gateway is dialled after 500 ms without media, and after 700 ms with it', (context) => {
+  for (const [hasMedia, timeoutMs] of /** @type {const} */ ([
+    [false, 500],
+    [true, 700],
+  ])) {
+    const { sockets, probeFor } = joinRoom(context);
+    probeFor(timeoutMs, hasMedia);
+    assert.equal(sockets.length, 1);
+    probeFor(50, hasMedia);
+    assert.equal(sockets.length, 2);
+    context.mock.timers.reset();
+  }
+});
+
 for (const flag of ['ownerAlive', 'ownerNew']) {
   test(`a gateway that reports ${flag} is the only one dialled`, (context) => {
     const { sockets, probeFor } = joinRoom(context);

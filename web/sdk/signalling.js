@@ -14,6 +14,8 @@ const SILENCE_TIMEOUT_MS = 3000;
 export const PROBE_INTERVAL_MS = 300;
 /** During a rejoin or a handshake it doubts a gateway that has not reported a live owner for this long. */
 export const REPLY_TIMEOUT_MS = 700;
+/** The same without packets. After the loss of a region, only a report through another gateway starts the takeover. */
+const SILENT_REPLY_TIMEOUT_MS = 500;
 /**
  * It then dials a further gateway at this interval, plus one more for each gateway that answers and is still looking
  * for the owner. The earlier connections stay open, so a slow link or a slow lookup loses no progress.
@@ -359,7 +361,8 @@ export class Signalling {
     const now = performance.now();
     if (mediaSilent) this.#silenceReportTime = now;
     const isTransferring = hasMedia && this.isJoined && now < this.#transferEndTime;
-    if (needsOwner && !this.reachesOwner && !isTransferring) this.#dialIfDue();
+    const isOverdue = !this.reachesOwner || (mediaSilent && now - this.#unansweredTime >= SILENT_REPLY_TIMEOUT_MS);
+    if (needsOwner && isOverdue && !isTransferring) this.#dialIfDue();
     if (now - this.#probeTime < PROBE_INTERVAL_MS) return;
     this.#probeTime = now;
     this.#unansweredTime = Math.min(this.#unansweredTime, now);
