@@ -81,6 +81,10 @@ groups:
         expr: rate(steadycall_sfu_dropped_packets_total{cause="socket_overflow"}[5m]) > 1
         for: 5m
         labels: {severity: warning}
+      - alert: SteadycallRelayUnreachable
+        expr: steadycall_sfu_relay_unreachable_peers > 0
+        for: 1m
+        labels: {severity: warning}
       - alert: SteadycallSectionsUnreachable
         expr: rate(steadycall_sfu_forwarding_events_total{kind="overdue_section_reports"}[2m]) > 0
         for: 3m

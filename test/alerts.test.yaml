@@ -385,6 +385,14 @@ tests:
       - expr: group by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples: [{labels: '{alertname="SteadycallSectionsUnreachable"}', value: 1}]
+  - name: unreachable relay address
+    interval: 1m
+    input_series:
+      - {series: 'steadycall_sfu_relay_unreachable_peers{instance="a"}', values: 0x15 2x4}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="SteadycallRelayUnreachable"}', value: 1}]
   - name: dropped webhook
     interval: 1m
     input_series:

@@ -47,8 +47,8 @@ type Options struct {
 	NodeMaxParticipants int
 	NodeEgress          bwe.Bitrate
 	WorkerCount         int
-	// SectionSize, if it is not empty, is the nodes' config.SectionSizeVariable.
-	SectionSize string
+	// SectionSize, if it is not 0, is the nodes' config.SectionSizeVariable.
+	SectionSize int
 	// NodeCores, if not empty, lists cores or ranges, such as "4-7", to which the SFUs are confined in turn. It needs Linux's taskset.
 	NodeCores []string
 	// StoreCores is the same for the store's members.

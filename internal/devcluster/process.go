@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -160,8 +161,8 @@ func (p *Process) newCommand(log io.Writer) *exec.Cmd {
 	command := exec.Command(arguments[0], arguments[1:]...)
 	// The settings of another cluster in the user's environment must not reach this one.
 	command.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, config.EnvironmentPrefix) })
-	if size := p.cluster.options.SectionSize; size != "" {
-		command.Env = append(command.Env, config.SectionSizeVariable+"="+size)
+	if size := p.cluster.options.SectionSize; size != 0 {
+		command.Env = append(command.Env, config.SectionSizeVariable+"="+strconv.Itoa(size))
 	}
 	if p.cpuLimit > 0 {
 		// Go chooses this value in a container with such a limit.

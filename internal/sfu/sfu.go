@@ -58,7 +58,7 @@ func Run(ctx context.Context, process *role.Process) error {
 		return err
 	}
 	controlConfig := s.buildControlConfig(candidates)
-	if controlConfig.SpreadsRooms, controlConfig.SectionSize, err = config.ReadSectionSize(); err != nil {
+	if controlConfig.SectionSize, err = config.ReadSectionSize(); err != nil {
 		return err
 	}
 	if controlConfig.RelayAddress, err = settings.ParseRelayAddress(); err != nil {

@@ -56,6 +56,8 @@ type Peer struct {
 	LinkID uint64
 	// DataShare is sent in each heartbeat; the caller may change it.
 	DataShare wire.DataShare
+	// RelayProbe, if the caller sets it, accompanies the next heartbeat.
+	RelayProbe *wire.RelayProbe
 	// Incarnation and Load are from the latest reply, whose heartbeat was sent at
 	// AnsweredTime. All are zero before the first reply.
 	Incarnation  uint64
@@ -199,7 +201,8 @@ func (p *Peer) SendHeartbeat() {
 	p.monitor.network.Send(p.Address, &wire.Envelope{Heartbeat: &wire.Heartbeat{
 		SendTime: p.sendTime, LinkID: p.LinkID, DataShare: p.DataShare, IsSaturated: p.monitor.IsSaturated,
 		ExitIncarnation: p.monitor.exitIncarnation,
-	}})
+	}, RelayProbe: p.RelayProbe})
+	p.RelayProbe = nil
 }
 
 // GetDelay returns the running time for which the reply to the oldest unanswered heartbeat has been overdue, or 0.

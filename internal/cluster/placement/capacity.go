@@ -12,8 +12,8 @@ const (
 	// DefaultParticipantsPerWorker bounds a surge that outruns the CPU measurement.
 	// It counts inherited participants too. It is maxUtilization of the 530 with cameras that a core carries (docs/performance.md); raise the limit for calls without.
 	DefaultParticipantsPerWorker = 450
-	// defaultRoomSize is what a new room reserves without a hint: the mean size of a meeting.
-	defaultRoomSize = 6
+	// DefaultRoomSize is what a new room reserves without a hint: the mean size of a meeting.
+	DefaultRoomSize = 6
 	// maxUtilization is the share of CPU or egress that admission plans to fill,
 	// inherited rooms included. The rest absorbs keyframes and noise.
 	maxUtilization = 0.85
@@ -90,7 +90,7 @@ func GetExpectedSize(sizeHint, capacity int) int {
 		return sizeHint
 	}
 	if sizeHint == 0 {
-		sizeHint = defaultRoomSize
+		sizeHint = DefaultRoomSize
 	}
 	return max(1, min(sizeHint, capacity/2))
 }

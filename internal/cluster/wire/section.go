@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"net/netip"
+
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/media/relay"
 	"github.com/curvato/steadycall/protocol"
@@ -72,6 +74,14 @@ type SectionStatus struct {
 type SectionAnswer struct {
 	ID          uint64
 	Enforcement Enforcement
+}
+
+// RelayProbe asks a node to send one datagram with Route to Address. It accompanies a Heartbeat or its reply.
+type RelayProbe struct {
+	Address netip.AddrPort
+	Route   relay.Route
+	// HasDatagram means that the sender has lately received one from the recipient.
+	HasDatagram bool
 }
 
 // MaySend reports whether the member has turned a source on, whether or not it is connected.

@@ -64,6 +64,7 @@ type Envelope struct {
 	SectionStatus *SectionStatus
 	// EndedCalls go from a further section to the holders of its room.
 	EndedCalls []*calls.Call
+	RelayProbe *RelayProbe
 
 	AdminRequest *AdminRequest
 	AdminReply   *AdminReply

@@ -167,6 +167,7 @@ func (w metricWriter) writeNode(status *control.Status) {
 	w.writeMetric("sfu_free_participants", "Capacity left after the rooms' growth and standby duty.", float64(freeCount))
 	w.writeMetric("sfu_refusals_total", "Rooms and joins refused for lack of capacity.", float64(status.RefusalCount))
 	w.writeMetric("sfu_rejoins_total", "Media sessions replaced by new ones.", float64(status.RejoinCount))
+	w.writeMetric("sfu_relay_unreachable_peers", "Live peers with which UDP at sfu.relay_advertise fails.", float64(len(status.RelayUnreachablePeers)))
 	w.writeMetric("sfu_owned_rooms", "Rooms that the node owns.", float64(len(status.OwnedRooms)))
 	w.writeMetric("sfu_standby_rooms", "Rooms for which the node is the standby.", float64(len(status.StandbyRooms)))
 	w.writeMetric("sfu_takeovers_total", "Rooms taken from a failed owner.", float64(status.TakeoverCount))

@@ -14,9 +14,10 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 	}
 	switch {
 	case envelope.Heartbeat != nil:
-		n.handleHeartbeat(address, envelope.Heartbeat)
+		n.handleHeartbeat(address, envelope.Heartbeat, n.spread.Prober.AnswerProbe(address, envelope.RelayProbe))
 	case envelope.HeartbeatReply != nil:
 		n.monitor.HandleReply(address, envelope.HeartbeatReply)
+		n.spread.Prober.HandleReply(address, envelope.RelayProbe)
 		n.measureDistance(address, envelope.HeartbeatReply)
 		n.cluster.RecordRegionReply(address, envelope.HeartbeatReply.SendTime)
 		n.mergePeerStatus(address, envelope.HeartbeatReply.Store)
@@ -152,6 +153,8 @@ func (n *Node) HandleEvent(event mediaplane.Event) {
 		}
 	case mediaplane.StrayAudio:
 		n.relayStrayAudio(event)
+	case mediaplane.RelayProbeReceived:
+		n.spread.Prober.HandleDatagram(event)
 	case mediaplane.PathMeasured:
 		n.handlePathMeasured(event)
 	case mediaplane.ClientsResponded:

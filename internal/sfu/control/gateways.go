@@ -15,7 +15,7 @@ func (n *Node) AnswerHeartbeat(now eventloop.Time, heartbeat *wire.Heartbeat) *w
 	return n.monitor.Responder.AnswerHeartbeat(now, heartbeat, n.config.Workers.GetLongestStall(now))
 }
 
-func (n *Node) handleHeartbeat(address string, heartbeat *wire.Heartbeat) {
+func (n *Node) handleHeartbeat(address string, heartbeat *wire.Heartbeat, replyProbe *wire.RelayProbe) {
 	reply := &wire.HeartbeatReply{SendTime: heartbeat.SendTime, Incarnation: n.self.Incarnation}
 	if heartbeat.ExitIncarnation != 0 {
 		n.handleAnnouncedExit(address, heartbeat.ExitIncarnation)
@@ -37,7 +37,7 @@ func (n *Node) handleHeartbeat(address string, heartbeat *wire.Heartbeat) {
 			reply.Load.OtherDrainCount = n.countOtherDrains(address)
 		}
 		reply.RegionRoundTrips = n.distances.ListMeasured()
-		n.send(address, &wire.Envelope{HeartbeatReply: reply})
+		n.send(address, &wire.Envelope{HeartbeatReply: reply, RelayProbe: replyProbe})
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/curvato/steadycall/internal/sfu/detector"
 	"github.com/curvato/steadycall/internal/sfu/lookup"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+	"github.com/curvato/steadycall/internal/sfu/spread"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -98,6 +99,9 @@ func (h roomHolder) OpenRoom(claim lookup.Claim) roster.Grant {
 		r.reservation.needsAdmission = true
 	} else {
 		r.reserveGrowth(claim.ExpectedCount, request.SizeHint > 0)
+	}
+	if follower, isFollower := r.sections.(*spread.Follower); isFollower && request.WriterAddress != "" {
+		follower.ReportTo(request.WriterAddress)
 	}
 	return claim.Grant
 }

@@ -64,9 +64,6 @@ type Config struct {
 	MaxParticipants int
 	// EgressLimit caps the node's total egress; 0 means no limit.
 	EgressLimit bwe.Bitrate
-	// SpreadsRooms lets a room that outgrows its node span several, instead of refusing members. Only tests set it,
-	// until such rooms keep promise 3 in partitions as well as others do. See journal/sections.md.
-	SpreadsRooms bool
 	// SectionSize, if a test sets it, spreads every larger room over sections of that size.
 	SectionSize int
 	// DataRates is the cluster's budget for data messages.
@@ -196,6 +193,7 @@ func (n *Node) runMaintenance() {
 	n.checkMediaPath()
 	n.renewIfPartitioned()
 	n.peers.UpdateCutOffPeers()
+	n.spread.Prober.ProbePeers(n.monitor.ListPeers())
 	for _, room := range n.rooms.ListValues() {
 		room.standbys.CheckStandbys()
 		room.roster.AdvanceEnforcement()

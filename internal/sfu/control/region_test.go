@@ -33,8 +33,24 @@ func joinFromRegions(c *controltest.Cluster, room string, regions ...string) (cl
 		clients = append(clients, client.Start())
 		c.WaitUntil(5*time.Second, "the join is confirmed", client.IsConfirmed)
 	}
-	c.WaitUntilProtected(5*time.Second, room, len(c.ReadRoster(room).Members))
+	c.WaitUntil(5*time.Second, "every member is protected", func() bool {
+		protectedCount := 0
+		for _, node := range c.Nodes {
+			for _, section := range node.ListOwnedSections(room) {
+				protectedCount += section.ProtectedCount
+			}
+		}
+		return len(c.ListOwners(room)) == 1 && protectedCount == len(c.ReadRoster(room).Members)
+	})
 	return clients
+}
+
+// blockRelays runs until the nodes have found that they cannot exchange UDP, so that every room has one section.
+func blockRelays(c *controltest.Cluster) {
+	for _, node := range c.Nodes {
+		node.IsRelayBlocked = true
+	}
+	c.Loop.RunFor(20 * time.Second)
 }
 
 // getHolderRegions returns the regions of the room's owner and standbys, in rank order.
@@ -87,8 +103,77 @@ func TestMemberWithoutAKnownClaimHasItsGatewaysRegion(t *testing.T) {
 	}
 }
 
-func TestRoomMovesToItsMembersWithoutARejoin(t *testing.T) {
+func checkMediaRegions(t *testing.T, clients []*controltest.Client, expected ...string) {
+	t.Helper()
+	var actual []string
+	for _, client := range clients {
+		actual = append(actual, client.GetMediaNode().Region)
+	}
+	if !slices.Equal(actual, expected) {
+		t.Errorf("regions of the clients' media: expected %v, actual %v", expected, actual)
+	}
+}
+
+func TestSmallRoomHasASectionInEachRegion(t *testing.T) {
 	c := newRegionalCluster(t, 3, 0)
+	regions := []string{"us", "in", "eu", "in", "us"}
+	clients := joinFromRegions(c, "room", regions...)
+	reservedCount := 0
+	for _, node := range c.Nodes {
+		reservedCount += node.Node.GetStatus().Load.ReservedCount
+	}
+	if reservedCount > 12 {
+		t.Errorf("reservedCount of the cluster: expected at most 12, actual %d", reservedCount)
+	}
+	c.Loop.RunFor(time.Minute)
+	checkMediaRegions(t, clients, regions...)
+	if indexes := c.ReadHeader("room").Span.Indexes; len(indexes) != 2 {
+		t.Errorf("further sections: expected 2, actual %v", indexes)
+	}
+	checkSingleSessions(t, clients)
+	c.CheckRosters(clients...)
+}
+
+func TestNoSectionOpensWhileTheRelayFailsInEitherDirection(t *testing.T) {
+	for _, blockedRegion := range []string{"us", "in"} {
+		c := newRegionalCluster(t, 2, 0)
+		setBlocked := func(isBlocked bool) {
+			for _, process := range c.ListRegionProcesses(blockedRegion) {
+				process.IsRelayBlocked = isBlocked
+			}
+			c.Loop.RunFor(20 * time.Second)
+			for _, node := range c.Nodes {
+				if peers := node.Node.GetStatus().RelayUnreachablePeers; len(peers) > 0 != isBlocked {
+					t.Errorf("isBlocked %t in %s: %s has RelayUnreachablePeers %v", isBlocked, blockedRegion, node.Address, peers)
+				}
+			}
+		}
+		setBlocked(true)
+		checkMediaRegions(t, joinFromRegions(c, "whole", "us", "us", "in"), "us", "us", "us")
+		setBlocked(false)
+		checkMediaRegions(t, joinFromRegions(c, "divided", "us", "us", "in"), "us", "us", "in")
+	}
+}
+
+func TestFailedNodeIsNoRelayFault(t *testing.T) {
+	c := newRegionalCluster(t, 2, 0)
+	c.Nodes[0].Kill()
+	c.Nodes[1].SetPaused(true)
+	for step := range 120 {
+		if step == 80 {
+			c.Nodes[0].Restart()
+			c.Nodes[1].SetPaused(false)
+		}
+		c.Loop.RunFor(250 * time.Millisecond)
+		if peers := c.Nodes[2].Node.GetStatus().RelayUnreachablePeers; len(peers) > 0 {
+			t.Fatalf("RelayUnreachablePeers at step %d: expected none, actual %v", step, peers)
+		}
+	}
+}
+
+func TestRoomWithOneSectionMovesToItsMembersWithoutARejoin(t *testing.T) {
+	c := newRegionalCluster(t, 3, 0)
+	blockRelays(c)
 	clients := joinFromRegions(c, "room", "us", "in", "in", "in", "in", "in", "in")
 	waitForHolderRegions(c, 30*time.Second, "room", "in in eu")
 	clients = append(clients, joinFromRegions(c, "room", "us", "us", "us", "us", "eu")...)
@@ -106,6 +191,7 @@ func TestRoomMovesToItsMembersWithoutARejoin(t *testing.T) {
 
 func TestRoomDoesNotMoveToARegionThatAClientCannotReach(t *testing.T) {
 	c := newRegionalCluster(t, 2, 0)
+	blockRelays(c)
 	blocked := c.NewClient("room")
 	blocked.Claims.Region = "us"
 	for _, node := range c.ListRegionProcesses("eu") {

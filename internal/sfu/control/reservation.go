@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/placement"
+	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -97,14 +98,20 @@ func (r *ownedRoom) admitMember() *protocol.Error {
 	if isReserved {
 		return nil
 	}
-	// The growth of this room alone does not indicate a surge at the peers.
-	load := n.getAdmissionLoad()
-	ownShare := n.estimateUnreplicatedShare(0) - n.estimateUnreplicatedShare(r.reservedCount-r.replicatedCount)
-	load.InheritedCount = max(0, load.InheritedCount-ownShare)
-	refusal := resources.GetMemberCapacity().Admit(load, 1)
+	refusal := resources.GetMemberCapacity().Admit(r.getAdmissionLoad(), 1)
 	if refusal != nil {
 		n.refusalCount++
 		r.mover.MoveIfOutgrown()
 	}
 	return refusal
+}
+
+// getAdmissionLoad returns the node's load for a further member. The growth of this room alone does not indicate a
+// surge at the peers.
+func (r *ownedRoom) getAdmissionLoad() wire.Load {
+	n := r.node
+	load := n.getAdmissionLoad()
+	ownShare := n.estimateUnreplicatedShare(0) - n.estimateUnreplicatedShare(r.reservedCount-r.replicatedCount)
+	load.InheritedCount = max(0, load.InheritedCount-ownShare)
+	return load
 }

@@ -183,8 +183,10 @@ func (r *ownedRoom) runTick() {
 	now := r.node.loop.Now()
 	// On a grid, the replications of many rooms share a write and a wake-up.
 	r.timer.SetAt(now.Add(roomTickInterval - maintenanceInterval + 1).RoundUp(maintenanceInterval))
-	if now > r.growthEndTime || r.participantCount >= r.expectedCount || r.hub != nil && r.hub.IsNeeded() {
+	if now > r.growthEndTime || r.participantCount >= r.expectedCount {
 		r.expectedCount = 0
+	} else if r.hub != nil && r.hub.IsNeeded() {
+		r.expectedCount = min(r.expectedCount, r.node.getSectionLimits().SectionSize)
 	}
 	r.updateCounts()
 	r.roster.RunTick()

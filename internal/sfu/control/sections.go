@@ -15,13 +15,20 @@ import (
 func (n *Node) startSpread() {
 	n.spread = &spread.Service{Config: spread.Config{
 		Loop: n.loop, Random: n.config.Random, Address: n.self.Address, Send: n.sendOrLoopBack,
-		Region: n.self.Region, RelayAddress: n.config.RelayAddress, Store: n.store, Peers: n.peers,
+		Region: n.self.Region, RelayAddress: n.config.RelayAddress, Store: n.store, Peers: n.peers, GetLimits: n.getSectionLimits,
+		GetRoundTrip: n.monitor.GetRoundTrip,
+		Prober: spread.NewProber(spread.ProberConfig{
+			Loop: n.loop, Logger: n.logger, Workers: n.config.Workers,
+			RelayAddress: n.config.RelayAddress, Incarnation: n.self.Incarnation,
+		}),
 	}}
+}
+
+func (n *Node) getSectionLimits() placement.SectionLimits {
 	if size := n.config.SectionSize; size > 0 {
-		n.spread.GetLimits = func() placement.SectionLimits { return placement.SectionLimits{RoomSize: size, SectionSize: size} }
-	} else if n.config.SpreadsRooms {
-		n.spread.GetLimits = func() placement.SectionLimits { return n.getResources().GetSectionLimits() }
+		return placement.SectionLimits{RoomSize: size, SectionSize: size}
 	}
+	return n.getResources().GetSectionLimits()
 }
 
 func (n *Node) sendOrLoopBack(address string, envelope *wire.Envelope) {
@@ -74,7 +81,7 @@ func (r *ownedRoom) startCoordinator() {
 
 // getCapacity returns the number of members that the node admits to the room, the present ones included.
 func (r *ownedRoom) getCapacity() int {
-	load := r.node.getLoad()
+	load := r.getAdmissionLoad()
 	load.Capacity = r.node.getResources().GetMemberCapacity().Count
 	return r.reservedCount + max(0, load.GetFreeCount())
 }

@@ -21,6 +21,8 @@ type Status struct {
 	// GenerationWait is empty unless joins wait after a loss of the store.
 	GenerationWait string `json:",omitempty"`
 	IsDraining     bool
+	// RelayUnreachablePeers are the cluster addresses of the peers with which the node cannot exchange UDP.
+	RelayUnreachablePeers []string `json:",omitempty"`
 	// ParticipantCount counts the members of OwnedRooms.
 	ParticipantCount int
 	Load             wire.Load
@@ -96,9 +98,9 @@ func (n *Node) measureCoverage() *wire.Coverage {
 // GetStatus returns a snapshot.
 func (n *Node) GetStatus() Status {
 	status := Status{
-		GenerationWait: n.store.DescribeWait(),
-		IsReady:        n.isRegistered() && !n.moves.IsDraining() && !n.store.IsIsolated() && !n.isUnserved() && !n.mediaPath.IsOutOfService(),
-		IsDraining:     n.moves.IsDraining(), ParticipantCount: n.participantCount, Load: n.getLoad(), CPUUtilization: n.workers.GetUsage().Utilization,
+		GenerationWait: n.store.DescribeWait(), RelayUnreachablePeers: n.spread.Prober.ListUnreachable(),
+		IsReady:    n.isRegistered() && !n.moves.IsDraining() && !n.store.IsIsolated() && !n.isUnserved() && !n.mediaPath.IsOutOfService(),
+		IsDraining: n.moves.IsDraining(), ParticipantCount: n.participantCount, Load: n.getLoad(), CPUUtilization: n.workers.GetUsage().Utilization,
 		TakeoverCount: n.takeovers.takeoverCount, HandoverCount: n.takeovers.handoverCount,
 		RefusalCount: n.refusalCount, RejoinCount: n.sections.GetRejoinCount(), EventCounters: n.rosters.GetEventCounters(),
 		RecentTakeovers: slices.Clone(n.takeovers.recent), Workers: n.workers.ListReplies(), Calls: n.history.GetMetrics(),

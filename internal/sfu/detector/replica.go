@@ -27,6 +27,8 @@ type Replica struct {
 	// otherStandby takes over before this node if isSecond. It may be nil.
 	otherStandby       *wire.Standby
 	isSecond, isDamped bool
+	// isSpanning means that the replica is of one among several sections.
+	isSpanning bool
 
 	openTime, replicationTime eventloop.Time
 	// checkTime and responseTime are those of the latest check of the clients, and of their latest response.
@@ -47,6 +49,7 @@ func NewReplica(key mediaplane.RoomKey, clients Clients) *Replica {
 // HandleReplication takes a message of the owner that the standby has applied.
 func (r *Replica) HandleReplication(message *wire.Replication) {
 	r.otherStandby, r.isSecond, r.isDamped = message.OtherStandby, message.IsSecond(), message.IsDamped
+	r.isSpanning = message.Sections != nil && len(message.Sections.States) > 1
 	r.replicationTime = r.watch.cluster.Loop.Now()
 }
 
@@ -71,8 +74,12 @@ func (r *Replica) advance(evidence ownerEvidence, store StoreState) Verdict {
 		w.requestExclusionProof()
 		hasFailed = w.hasExclusionProof()
 	}
-	if hasFailed && !hasRestarted && !evidence.hasLostClients && !needsProof {
-		hasFailed = !w.mayBeBeyondPartition()
+	if hasFailed && !hasRestarted && !evidence.hasLostClients && !needsProof && w.mayBeBeyondPartition() {
+		// A section that is cut off has lost the other sections' media, so its takeover also helps in a partition.
+		if hasFailed = r.isSpanning; hasFailed {
+			w.requestExclusionProof()
+			hasFailed = w.hasExclusionProof()
+		}
 	}
 	r.updateFailureTime(hasFailed)
 	if hasFailed && r.hasTurn() && (isCertain || r.canReachClients()) {

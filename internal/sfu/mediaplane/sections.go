@@ -1,6 +1,10 @@
 package mediaplane
 
-import "github.com/curvato/steadycall/internal/media/relay"
+import (
+	"net/netip"
+
+	"github.com/curvato/steadycall/internal/media/relay"
+)
 
 // SetSections tells a term, as owner or standby, that its room spans nodes. It replaces the previous value, and goes to
 // every worker that has the term, after its SpreadRoom.
@@ -9,4 +13,19 @@ type SetSections struct {
 	Topology relay.Topology
 }
 
-func (SetSections) isCommand() {}
+// ListenForRelayProbes makes a worker emit RelayProbeReceived for each datagram with Route.
+type ListenForRelayProbes struct{ Route relay.Route }
+
+// SendRelayProbe sends one datagram to another node, which listens for Route.
+type SendRelayProbe struct {
+	Address            netip.AddrPort
+	Route, SourceRoute relay.Route
+}
+
+// RelayProbeReceived reports the datagram of another node's SendRelayProbe.
+type RelayProbeReceived struct{ SourceRoute relay.Route }
+
+func (SetSections) isCommand()          {}
+func (ListenForRelayProbes) isCommand() {}
+func (SendRelayProbe) isCommand()       {}
+func (RelayProbeReceived) isEvent()     {}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/liveness"
+	"github.com/curvato/steadycall/internal/cluster/placement"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/replication"
@@ -19,6 +20,8 @@ const (
 	maxSectionCount = 128
 	// After maxOpenAttempts nodes have not opened a section, joins do without one for openRetryInterval.
 	maxOpenAttempts, openRetryInterval = 3, time.Second
+	// openRoundTrips to the asked node lengthen its lookupTimeout, since its claim takes two transactions between regions.
+	openRoundTrips = 6
 	// loadLag is how long a peer's reported load may lack a section that it has opened.
 	loadLag = 1500 * time.Millisecond
 )
@@ -29,18 +32,20 @@ func (h *Hub) AdmitMember(request *wire.Attach, admitLocally func() *protocol.Er
 	if replaced := writer.Staged.GetMember(writer.Staged.FindIdentity(request.Member.Identity)); replaced != nil {
 		return room.Admission{Section: replaced.Section}
 	}
-	if h.service.GetLimits == nil || !h.IsNeeded() && h.fitsOneSection(request.SizeHint) {
-		return room.Admission{Refusal: admitLocally()}
-	}
 	// An empty region stands for any.
-	for _, region := range slices.Compact([]string{request.Member.Region, ""}) {
+	regions := []string{""}
+	if request.Member.Region != "" && !request.Member.IsSignallingOnly {
+		regions = []string{request.Member.Region, ""}
+	}
+	for _, region := range regions {
+		isOpening := func(s *remoteSection) bool { return s.isOpening() && isInRegion(s.state.Region, region) }
 		switch index, isFound := h.findSpace(region); {
-		case isFound && index == 0:
+		case isFound && index == 0, isInRegion(h.service.Region, region) && h.fitsOneSection(request.SizeHint):
 			return room.Admission{Refusal: admitLocally()}
 		case isFound:
 			writer.StageSection(index, true)
 			return room.Admission{Section: index}
-		case slices.ContainsFunc(h.sections.ListValues(), (*remoteSection).isOpening) || h.openSection(region):
+		case slices.ContainsFunc(h.sections.ListValues(), isOpening) || h.openSection(region, request.SizeHint):
 			return room.Admission{IsDeferred: true}
 		}
 	}
@@ -64,17 +69,17 @@ func (h *Hub) findSpace(region string) (index int, isFound bool) {
 
 func isInRegion(actual, required string) bool { return required == "" || actual == required }
 
-// fitsOneSection reports whether a room with one section stays so with a further member. A small room on a full node
-// does not spread, since it can move as a whole.
+// fitsOneSection reports whether the room has one section, and needs no other for capacity with a further member.
+// A small room on a full node does not spread, since it can move as a whole.
 func (h *Hub) fitsOneSection(sizeHint int) bool {
 	limits, count := h.service.GetLimits(), h.Roster.GetParticipantCount()
-	return max(sizeHint, count+1) <= limits.RoomSize && (count < limits.SectionSize || count < h.GetCapacity())
+	return !h.IsNeeded() && max(sizeHint, count+1) <= limits.RoomSize && (count < limits.SectionSize || count < h.GetCapacity())
 }
 
 // isOpening reports whether joins wait for the section's first message.
 func (s *remoteSection) isOpening() bool { return s.askedAddresses != nil && s.status == nil }
 
-func (h *Hub) openSection(region string) (hasStarted bool) {
+func (h *Hub) openSection(region string, roomSizeHint int) (hasStarted bool) {
 	index := 1
 	for h.sections.Get(index) != nil {
 		index++
@@ -84,16 +89,24 @@ func (h *Hub) openSection(region string) (hasStarted bool) {
 	}
 	s := h.getSection(index)
 	s.state.Region = region
+	// A small room's section in another region reserves little. One that outgrows its node is followed by another.
+	s.expectedCount = min(h.service.GetLimits().SectionSize, max(roomSizeHint/2, h.Roster.GetWriter().Staged.GetMemberCount(), 1))
 	return s.askNextNode()
 }
 
 // askNextNode has a peer claim the new section, or gives the section up.
 func (s *remoteSection) askNextNode() (hasAsked bool) {
-	h, size := s.hub, s.hub.service.GetLimits().SectionSize
+	h, size := s.hub, s.expectedCount
 	address, freeCount := h.chooseNode(size, func(address string) bool {
-		return !slices.Contains(s.askedAddresses, address) && isInRegion(h.service.Peers.GetRegion(address), s.state.Region)
+		return !slices.Contains(s.askedAddresses, address) && !h.service.Prober.IsUnreachable(address) &&
+			isInRegion(h.service.Peers.GetRegion(address), s.state.Region)
 	})
-	if freeCount <= 0 || len(s.askedAddresses) == maxOpenAttempts {
+	minFreeCount := 1
+	if s.state.Region != "" {
+		// A region that is too full for a new room overflows.
+		minFreeCount = placement.DefaultRoomSize
+	}
+	if freeCount < minFreeCount || len(s.askedAddresses) == maxOpenAttempts {
 		h.sections.Delete(s.index)
 		if h.openRetryTimes == nil {
 			h.openRetryTimes = map[string]eventloop.Time{}
@@ -112,7 +125,7 @@ func (s *remoteSection) askNextNode() (hasAsked bool) {
 // from holders that do not answer. That ends their sessions, so a commit first shows that the section has no member.
 func (s *remoteSection) sendLocate(address string, locate *wire.Locate, isOwnerDoubted bool) {
 	h, writer := s.hub, s.hub.Roster.GetWriter()
-	if locate.Room = s.getName(); !isOwnerDoubted {
+	if locate.Room, locate.WriterAddress = s.getName(), h.service.Address; !isOwnerDoubted {
 		h.service.Send(address, &wire.Envelope{Locate: locate})
 		return
 	}
@@ -133,7 +146,7 @@ func (h *Hub) chooseNode(size int, isEligible func(address string) bool) (addres
 		load := peer.Load
 		for s := range h.sections.IterateValues() {
 			if s.askedAddresses != nil && s.state.Owner.Address == peer.Address && h.loop.Now().Sub(s.lookupTime) < loadLag {
-				load.ReservedCount += size
+				load.ReservedCount += s.expectedCount
 			}
 		}
 		if slices.ContainsFunc(h.Standbys.ListLinks(), func(link *replication.Link) bool { return link.Address == peer.Address }) {
@@ -154,9 +167,13 @@ func (h *Hub) chooseNode(size int, isEligible func(address string) bool) (addres
 // locateIfSilent has a peer look for the owner of a section. One that has members is recovered by their gateways.
 func (s *remoteSection) locateIfSilent() {
 	h, now := s.hub, s.hub.loop.Now()
+	timeout := lookupTimeout
+	if s.isOpening() {
+		timeout += openRoundTrips * h.service.GetRoundTrip(s.askedAddresses[len(s.askedAddresses)-1])
+	}
 	isUnknown := s.state.Owner.Address == "" && s.lookupTime == 0
 	switch {
-	case !isUnknown && now.Sub(max(s.inputTime, s.lookupTime, s.startTime)) < lookupTimeout:
+	case !isUnknown && now.Sub(max(s.inputTime, s.lookupTime, s.startTime)) < timeout:
 	case s.isOpening():
 		s.retryOpening()
 	case s.isListed():

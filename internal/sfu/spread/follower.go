@@ -52,6 +52,12 @@ func (f *Follower) Inherit(directory *wire.SectionDirectory) {
 // IsNeeded implements Coordinator.
 func (f *Follower) IsNeeded() bool { return !f.hub.isSilent(f.loop.Now(), lookupTimeout) }
 
+// ReportTo sends the status to the writer that has had the section claimed. That saves its first join a round trip.
+func (f *Follower) ReportTo(writerAddress string) {
+	f.writerAddress, f.sentStatus = writerAddress, nil
+	f.sendStatus()
+}
+
 // HandleFeed takes the message of an owner of section 0.
 func (f *Follower) HandleFeed(feed *wire.SectionFeed) {
 	sender := feed.Directory.States[0]

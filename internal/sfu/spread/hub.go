@@ -52,6 +52,8 @@ type remoteSection struct {
 	// askedAddresses are the nodes that have been asked to open it, and locatedAddress is its owner in the store.
 	askedAddresses []string
 	locatedAddress string
+	// expectedCount is the capacity that this term has asked its node to reserve, or 0.
+	expectedCount int
 }
 
 // NewHub returns the Hub of a term of section 0.

@@ -58,8 +58,10 @@ type Config struct {
 	RelayAddress netip.AddrPort
 	Store        store.Store
 	Peers        *replication.Peers
-	// GetLimits is nil if no room may open a further section.
-	GetLimits func() placement.SectionLimits
+	// GetRoundTrip returns that to the peer at address.
+	GetRoundTrip func(address string) time.Duration
+	Prober       *Prober
+	GetLimits    func() placement.SectionLimits
 }
 
 // Service is what a node's sections share.

@@ -16,7 +16,7 @@ import (
 
 func TestRoomThatFitsOneNodeSendsNothing(t *testing.T) {
 	t.Parallel()
-	c := controltest.New(t, controltest.Options{NodeCount: 6, MaxParticipants: 80, SpreadsRooms: true})
+	c := controltest.New(t, controltest.Options{NodeCount: 6, MaxParticipants: 80})
 	c.ObserveEnvelope = func(_, _ *process, envelope *wire.Envelope) {
 		if envelope.SectionFeed != nil || envelope.SectionStatus != nil || envelope.Replication != nil && envelope.Replication.Sections != nil {
 			t.Fatalf("a message concerns sections: %+v", envelope)
@@ -32,7 +32,7 @@ func TestRoomOutgrowsItsNodeUntilTheClusterIsFull(t *testing.T) {
 	t.Parallel()
 	const nodeCount, limit = 6, 80
 	for _, sizeHint := range []int{0, 600} {
-		c := controltest.New(t, controltest.Options{NodeCount: nodeCount, MaxParticipants: limit, SpreadsRooms: true})
+		c := controltest.New(t, controltest.Options{NodeCount: nodeCount, MaxParticipants: limit})
 		var clients []*client
 		for range 600 {
 			added := c.NewClient(room)
@@ -63,7 +63,7 @@ func TestMembersOfALargeRoomGetSectionsInTheirRegions(t *testing.T) {
 	t.Parallel()
 	regions := []string{"us", "eu", "asia"}
 	c := controltest.New(t, controltest.Options{
-		NodeCount: 9, GatewayCount: 3, MaxParticipants: 64, SpreadsRooms: true, Regions: regions,
+		NodeCount: 9, GatewayCount: 3, MaxParticipants: 64, Regions: regions,
 		RegionRoundTrips: map[[2]string]time.Duration{
 			{"us", "eu"}: 90 * time.Millisecond, {"us", "asia"}: 150 * time.Millisecond, {"eu", "asia"}: 220 * time.Millisecond,
 		},

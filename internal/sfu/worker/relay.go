@@ -9,6 +9,7 @@ import (
 	"github.com/curvato/steadycall/internal/media/relay"
 	"github.com/curvato/steadycall/internal/media/relay/channel"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/transport/ice"
 )
 
@@ -20,6 +21,8 @@ const relayMeterPeriod = 500 * time.Millisecond
 type relayState struct {
 	rooms       map[relay.Route]*room
 	packetCount uint64
+	// probeRoute is nil until mediaplane.ListenForRelayProbes.
+	probeRoute *relay.Route
 	// bitrate is that of the latest whole period, and byteCount the egress since periodStart.
 	bitrate     bwe.Bitrate
 	byteCount   int
@@ -54,6 +57,10 @@ func (r *room) releaseRoute() {
 
 // dispatchRelayDatagram takes a datagram that another node has sent to the section with route.
 func (w *Worker) dispatchRelayDatagram(route relay.Route, source ice.Endpoint, datagram []byte) {
+	if w.relay.probeRoute != nil && route == *w.relay.probeRoute {
+		w.config.Emit(mediaplane.RelayProbeReceived{SourceRoute: channel.ParseProbe(datagram)})
+		return
+	}
 	r := w.relay.rooms[route]
 	if r == nil {
 		w.countUnlessRedirected(w.config.Router.RedirectByUsername([]byte(getRouteUsername(route)), source, datagram))
@@ -78,6 +85,10 @@ func (w *Worker) sendRelayDatagram(address netip.AddrPort, datagram []byte) {
 	w.relay.byteCount += len(datagram) + getHeaderSize(destination)
 	w.totals.BytesOut += uint64(len(datagram))
 	w.config.Send(destination, datagram)
+}
+
+func (w *Worker) sendRelayProbe(probe mediaplane.SendRelayProbe) {
+	w.config.Send(ice.Endpoint{Address: probe.Address}, channel.NewProbe(probe.Route, probe.SourceRoute))
 }
 
 // appendEgressDemands adds the relay's egress, which no share limits, in parts that every share covers.

@@ -121,6 +121,10 @@ func (w *Worker) HandleCommand(command mediaplane.Command) {
 		}
 	case mediaplane.SetSections:
 		w.runOnRoom(command.Room, func(r *room) { r.setSections(command.Topology) })
+	case mediaplane.ListenForRelayProbes:
+		w.relay.probeRoute = &command.Route
+	case mediaplane.SendRelayProbe:
+		w.sendRelayProbe(command)
 	case mediaplane.PromoteRoom:
 		w.runOnRoom(command.Room, (*room).promote)
 	case mediaplane.SetProof:

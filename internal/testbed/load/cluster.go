@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -61,11 +60,7 @@ func startLocalCluster(ctx context.Context, plan *scenario.Plan, options devclus
 	options.StoreCount, options.GatewayCount, options.SFUCount = servers.GetStoreCount(), servers.Gateways, servers.SFUNodes
 	options.DataBytesPerSecond = servers.DataBytesPerSecond
 	options.NodeMaxParticipants, options.NodeEgress = servers.NodeMaxParticipants, servers.NodeEgress
-	if servers.SectionSize > 0 {
-		options.SectionSize = strconv.Itoa(servers.SectionSize)
-	} else if servers.SpreadsRooms {
-		options.SectionSize = "auto"
-	}
+	options.SectionSize = servers.SectionSize
 	if servers.NodeCores > 0 {
 		options.NodeCPULimit = servers.NodeCores
 		options.WorkerCount = cmp.Or(options.WorkerCount, servers.GetWorkerCount())

@@ -35,9 +35,8 @@ type Cluster struct {
 	NodeEgress bwe.Bitrate
 	// NodeMaxParticipants is the admission limit of one node; 0 means the product's default.
 	NodeMaxParticipants int
-	// SpreadsRooms and SectionSize are those of control.Config.
-	SpreadsRooms bool
-	SectionSize  int
+	// SectionSize is that of control.Config.
+	SectionSize int
 	// DataBytesPerSecond is the store's budget for the texts of data messages; 0 means the product's default.
 	DataBytesPerSecond int
 }

@@ -33,7 +33,6 @@ func (s *Scenario) readCluster(v value) {
 		"node_egress":           assign(&c.NodeEgress, readRate),
 		"data_bytes_per_second": assign(&c.DataBytesPerSecond, newIntegerReader(1e4, 1e9)),
 		"node_max_participants": assign(&c.NodeMaxParticipants, newIntegerReader(0, MaxParticipants)),
-		"spreads_rooms":         assign(&c.SpreadsRooms, readBool),
 		"section_size":          assign(&c.SectionSize, newIntegerReader(0, MaxParticipants)),
 		"regions":               c.readRegions,
 		// It refers to the regions, which may follow it in the file.

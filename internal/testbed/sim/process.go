@@ -114,8 +114,8 @@ func (s *simulation) startInstance(process *process) {
 			Candidates:      []mediaplane.Candidate{{Address: process.mediaAddress, Protocol: ice.ProtocolUDP}},
 			RelayAddress:    process.mediaAddress,
 			MaxParticipants: cluster.NodeMaxParticipants, EgressLimit: cluster.NodeEgress, ExpectsData: s.isInstalled(),
-			SpreadsRooms: cluster.SpreadsRooms, SectionSize: cluster.SectionSize,
-			DataRates: datalog.Rates{BytesPerSecond: cluster.DataBytesPerSecond},
+			SectionSize: cluster.SectionSize,
+			DataRates:   datalog.Rates{BytesPerSecond: cluster.DataBytesPerSecond},
 		})
 		i.handler = i.node
 	}

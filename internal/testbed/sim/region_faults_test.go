@@ -2,7 +2,10 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+
+	"github.com/curvato/steadycall/internal/testbed/checker"
 )
 
 const regionFaultScenario = `{duration: 24s, links: {good: ` + goodLink + `},
@@ -10,11 +13,21 @@ cluster: {regions: {us: 2, eu: 2, in: 2}, zones: 2, region_rtt: {us-eu: 90ms, eu
 rooms: [{count: 12, size: 4, cameras: 0, spanning: 50%%, links: good, join: {over: 2s}}],
 faults: [{at: 9s, action: %s, target: "region:eu", recover_after: 10s}]}`
 
-func TestPartitionBetweenRegionsMovesNoRoom(t *testing.T) {
+func TestPartitionBetweenRegionsMovesOnlySectionsThatAreCutOff(t *testing.T) {
 	t.Parallel()
-	_, result := runHealthyScenario(t, fmt.Sprintf(regionFaultScenario, "isolate-peers"))
+	verdict, result := runHealthyScenario(t, fmt.Sprintf(regionFaultScenario, "isolate-peers"))
 	checkRange(t, "needless takeovers", float64(result.Failover.NeedlessTakeovers), 0, 0)
-	checkRange(t, "rejoins", float64(result.Failover.AllRejoins), 0, 0)
+	checkRange(t, "new sessions", float64(result.Failover.NewSessions), 0, 0)
+	checkRange(t, "longest audio gap, ms", *result.Failover.AudioGapMaxMillis, 1, 1000)
+	const isolatedRegion = 1
+	for _, subject := range verdict.Subjects {
+		isSeparated := slices.ContainsFunc(subject.Roommates, func(other *checker.Subject) bool {
+			return other.Region == isolatedRegion != (subject.Region == isolatedRegion)
+		})
+		if record := subject.Record; !isSeparated && (len(record.Rejoins) > 0 || len(record.Paths) > 1) {
+			t.Errorf("%s: expected no rejoin and one path, actual %+v and %+v", subject.Identity, record.Rejoins, record.Paths)
+		}
+	}
 }
 
 func TestFarStandbysTakeOverALostRegion(t *testing.T) {

@@ -57,6 +57,18 @@ func ParseHeader(datagram []byte) (route Route, salt Salt, isValid bool) {
 	return Route(datagram[1:]), Salt(datagram[1+routeSize:]), true
 }
 
+// NewProbe returns a datagram for route that has no payload, and sourceRoute at the start of its Salt.
+func NewProbe(route, sourceRoute Route) []byte {
+	datagram := make([]byte, headerSize+tagSize)
+	datagram[0] = firstByte
+	copy(datagram[1:], route[:])
+	copy(datagram[1+routeSize:], sourceRoute[:])
+	return datagram
+}
+
+// ParseProbe returns the sourceRoute of NewProbe, for a datagram with a valid header.
+func ParseProbe(datagram []byte) (sourceRoute Route) { return Route(datagram[1+routeSize:]) }
+
 // sealer encrypts or decrypts one direction.
 type sealer struct {
 	route Route

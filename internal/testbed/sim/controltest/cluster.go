@@ -39,9 +39,8 @@ type Options struct {
 	// NodeName names every node; if it is empty, each node's address is its name.
 	NodeName  string
 	DataRates datalog.Rates
-	// SpreadsRooms and SectionSize are those of control.Config.
-	SpreadsRooms bool
-	SectionSize  int
+	// SectionSize is that of control.Config.
+	SectionSize int
 	// Regions get the nodes and the gateways in turn. RegionRoundTrips, in either order of a pair, delay their messages.
 	Regions          []string
 	RegionRoundTrips map[[2]string]time.Duration
@@ -85,9 +84,10 @@ type Cluster struct {
 	processes map[string]*Process
 	paths     map[[2]*Process]*path
 	// clientsByUsername finds the client that has answered an offer with the node's ICE username.
-	clientsByUsername map[string]*Client
-	clientCount       int
-	hasCPUModel       bool
+	clientsByUsername   map[string]*Client
+	nodesByRelayAddress map[netip.AddrPort]*Process
+	clientCount         int
+	hasCPUModel         bool
 }
 
 // New starts a Cluster and runs it until its processes know each other.
@@ -101,6 +101,7 @@ func New(t testing.TB, options Options) *Cluster {
 		Loop: eventloop.New(eventloop.Time(1_800_000_000 * time.Second)), Database: memstore.New(), Keyring: keyring,
 		t: t, options: options, random: rand.New(rand.NewPCG(options.Seed, 1)),
 		processes: map[string]*Process{}, paths: map[[2]*Process]*path{}, clientsByUsername: map[string]*Client{},
+		nodesByRelayAddress: map[netip.AddrPort]*Process{},
 	}
 	if len(options.Regions) > 0 {
 		c.GetExtraDelay = c.getRegionDelay
@@ -136,11 +137,11 @@ func (c *Cluster) AddNode() *Process {
 			Candidates:      []mediaplane.Candidate{{Address: address, Protocol: ice.ProtocolUDP}},
 			MaxParticipants: c.options.MaxParticipants, EgressLimit: c.options.EgressLimit,
 			PostRoomEvent: postRoomEvent, ExpectsData: c.ExpectsData, DataRates: c.options.DataRates,
-			SpreadsRooms: c.options.SpreadsRooms, SectionSize: c.options.SectionSize,
+			SectionSize: c.options.SectionSize, RelayAddress: address,
 		})
 		i.handler = p.Node
 	})
-	c.Nodes = append(c.Nodes, node)
+	c.Nodes, c.nodesByRelayAddress[address] = append(c.Nodes, node), node
 	return node
 }
 

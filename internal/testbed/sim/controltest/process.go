@@ -32,6 +32,8 @@ type Process struct {
 	CoreCount float64
 	// IsMediaBlocked cuts a node off from its clients, and IsEgressBlocked only what it sends them.
 	IsMediaBlocked, IsEgressBlocked bool
+	// IsRelayBlocked drops the datagrams that other nodes send to a node.
+	IsRelayBlocked bool
 	// MediaLoss is the share of packets that are lost between a node and each client.
 	MediaLoss float64
 	// BlockedClients do not reach the node.
@@ -164,6 +166,11 @@ func (p *Process) FindRoom(room string) (control.RoomStatus, bool) {
 // FindStandbyRoom returns the status of a room of which the node holds a replica.
 func (p *Process) FindStandbyRoom(room string) (control.RoomStatus, bool) {
 	return findRoomStatus(p.getStatus().StandbyRooms, room)
+}
+
+// ListOwnedSections returns the sections of room that the node owns.
+func (p *Process) ListOwnedSections(room string) []control.RoomStatus {
+	return slices.DeleteFunc(p.getStatus().OwnedRooms, func(status control.RoomStatus) bool { return status.Name != room })
 }
 
 func (p *Process) getStatus() control.Status {

@@ -186,6 +186,14 @@ func (w *Workers) Send(workerIndex int, command mediaplane.Command) {
 		if session := w.getRoom(workerIndex, command.Key.Room).sessions.Get(command.Key.MemberID); session != nil {
 			w.instance.loop.RunAfter(mediaplane.PathMeasurementDuration, func() { w.reportProbes(session) })
 		}
+	case mediaplane.SendRelayProbe:
+		c := w.instance.process.cluster
+		target := c.nodesByRelayAddress[command.Address]
+		c.enqueue(w.instance.process, target, func() {
+			if target.instance.isAlive() && !target.IsRelayBlocked {
+				target.Workers.emit(mediaplane.RelayProbeReceived{SourceRoute: command.SourceRoute})
+			}
+		})
 	case mediaplane.QueryStats:
 		w.emit(mediaplane.SessionStats{Key: command.Key, RequestID: command.RequestID, Stats: forwarder.ParticipantStats{RTTMillis: mediaRoundTrip.Milliseconds()}})
 	case mediaplane.Probe:
