@@ -17,6 +17,12 @@ import (
 // BenchmarkMuteAll logs the time to a host's result, and until each of 1,000 members has been told of its own mute.
 // The members have no media, and do not decode the roster, which would take most of the CPU. Run it with -benchtime 1x.
 func BenchmarkMuteAll(b *testing.B) {
+	b.Run("plain", func(b *testing.B) { measureMuteAll(b, websocket.CompressionDisabled) })
+	// Browsers and the Go SDK negotiate compression.
+	b.Run("compressed", func(b *testing.B) { measureMuteAll(b, websocket.CompressionNoContextTakeover) })
+}
+
+func measureMuteAll(b *testing.B, compression websocket.CompressionMode) {
 	const memberCount = 1000
 	cluster := startCluster(b, devcluster.Options{
 		StoreCount: 3, GatewayCount: 2, SFUCount: 3, Settings: map[string]string{"sfu.max_participants": "5000"},
@@ -27,7 +33,8 @@ func BenchmarkMuteAll(b *testing.B) {
 		claims := protocol.AccessClaims{Room: "standup", Identity: strconv.Itoa(index), Rights: protocol.Rights{CanPublish: true}}
 		token, err := cluster.Keyring.SignAccessToken(claims, time.Now().Add(time.Hour))
 		requireNoError(b, err)
-		socket, _, err := websocket.Dial(ctx, cluster.GatewayURLs[index%2]+protocol.SignallingPath, nil) //nolint:bodyclose // Dial closes it.
+		options := &websocket.DialOptions{CompressionMode: compression}
+		socket, _, err := websocket.Dial(ctx, cluster.GatewayURLs[index%2]+protocol.SignallingPath, options) //nolint:bodyclose // Dial closes it.
 		requireNoError(b, err)
 		b.Cleanup(func() { _ = socket.CloseNow() })
 		socket.SetReadLimit(-1)
