@@ -44,15 +44,16 @@ type signallingHandler struct {
 	post    func(callback func())
 	accept  func(socket gateway.Socket, openTime eventloop.Time) connection
 	writers writerPool
+	frames  frameCache
 }
 
 func (h *signallingHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	openTime := eventloop.ReadClock()
+	stream := &frameStream{}
 	// Every origin may connect: the credential is the token in the first message, never a cookie.
-	webSocket, err := websocket.Accept(writer, request, &websocket.AcceptOptions{
-		OriginPatterns:       []string{"*"},
-		CompressionMode:      websocket.CompressionNoContextTakeover,
-		CompressionThreshold: minCompressedBytes,
+	webSocket, err := websocket.Accept(&upgradeWriter{writer, stream}, request, &websocket.AcceptOptions{
+		OriginPatterns:  []string{"*"},
+		CompressionMode: websocket.CompressionNoContextTakeover,
 	})
 	if err != nil {
 		return // Accept has written the response.
@@ -65,7 +66,11 @@ func (h *signallingHandler) ServeHTTP(writer http.ResponseWriter, request *http.
 	if conn.LimitUnsentBytes(maxUnsentBytes) != nil {
 		return // The connection has closed.
 	}
-	client := &socket{webSocket: webSocket, conn: conn, post: h.post, writers: &h.writers}
+	client := &socket{
+		handler: h, webSocket: webSocket, conn: conn, stream: stream,
+		// permessage-deflate is the only extension of the library.
+		hasCompression: writer.Header().Get("Sec-WebSocket-Extensions") != "",
+	}
 	client.ctx, client.abort = context.WithCancel(h.ctx)
 	defer client.abort()
 	// One registration for the connection is much cheaper than a context for each read and write.
@@ -95,11 +100,12 @@ func (h *signallingHandler) ServeHTTP(writer http.ResponseWriter, request *http.
 
 // socket is a gateway.Socket. It has a writer only while its queue is not empty.
 type socket struct {
-	webSocket *websocket.Conn
-	conn      *tcp.Conn
-	post      func(callback func())
-	writers   *writerPool
-	ctx       context.Context
+	webSocket      *websocket.Conn
+	conn           *tcp.Conn
+	stream         *frameStream
+	handler        *signallingHandler
+	hasCompression bool
+	ctx            context.Context
 	// abort closes the connection without sending the queue.
 	abort context.CancelFunc
 
@@ -172,13 +178,8 @@ func (s *socket) Close() {
 
 // startWriter needs the mutex.
 func (s *socket) startWriter() {
-	switch {
-	case s.isWriting:
-	case s.queuedBytes >= minCompressedBytes:
-		// Compression would delay the pool's other sockets.
-		go s.writeQueue(false)
-	default:
-		s.writers.addSocket(s)
+	if !s.isWriting {
+		s.handler.writers.addSocket(s)
 	}
 	s.isWriting = true
 }
@@ -196,27 +197,32 @@ func (s *socket) writeQueue(isPooled bool) {
 		}
 		switch {
 		case next.handleDrain != nil:
-			s.conn.RunWhenDrained(func() { s.post(next.handleDrain) })
-		case isPooled && len(next.message) >= minCompressedBytes:
-			go func() {
-				if s.writeMessage(next.message) {
-					s.writeQueue(false)
-				}
-			}()
-			return
-		case !s.writeMessage(next.message):
-			return
+			s.conn.RunWhenDrained(func() { s.handler.post(next.handleDrain) })
+		case len(next.message) < minCompressedBytes:
+			if !s.writeFrame(appendFrame(make([]byte, 0, maxHeaderBytes+len(next.message)), next.message, false)) {
+				return
+			}
+		default:
+			frame := s.handler.frames.getFrame(next.message, s.hasCompression)
+			if isPooled && !frame.isEncoded.Load() {
+				// Compression would delay the pool's other sockets.
+				go func() {
+					if s.writeFrame(frame.getBytes()) {
+						s.writeQueue(false)
+					}
+				}()
+				return
+			}
+			if !s.writeFrame(frame.getBytes()) {
+				return
+			}
 		}
 	}
 }
 
-// writeMessage aborts the connection if it fails.
-func (s *socket) writeMessage(message []byte) (isWritten bool) {
-	if len(message) >= minCompressedBytes {
-		compressionSlots <- struct{}{}
-		defer func() { <-compressionSlots }()
-	}
-	err := s.webSocket.Write(context.Background(), websocket.MessageText, message)
+// writeFrame aborts the connection if it fails.
+func (s *socket) writeFrame(frame []byte) (isWritten bool) {
+	_, err := s.stream.Write(frame)
 	if err != nil {
 		s.abort()
 	}
