@@ -158,7 +158,8 @@ func (c *client) raceGateways(attempt uint32) (winner *process, delay time.Durat
 	winner = slices.MinFunc(rivals, func(a, b *process) int { return cmp.Compare(c.getDistanceTo(a).delay, c.getDistanceTo(b).delay) })
 	order[slices.Index(order, winner)], order[index] = first, winner
 	c.rankedGateways = order
-	return winner, wsdialer.HeadStart + 2*c.GetRoundTrip(attempt)
+	// The rival's handshake crosses the client's own link too.
+	return winner, wsdialer.HeadStart + 2*(c.GetRoundTrip(attempt)+c.member.Up.Delay+c.member.Down.Delay)
 }
 
 // GetRoundTrip implements harness.DistantDialer.
