@@ -6,6 +6,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/sfu/detector"
 	"github.com/curvato/steadycall/internal/sfu/replication"
+	"github.com/curvato/steadycall/internal/sfu/section"
 )
 
 func (n *Node) handlePacketCounts(counts detector.PacketCounts) {
@@ -28,7 +29,7 @@ func (n *Node) hasAnsweredSession() bool {
 // checkMediaPath collects the evidence, and moves the rooms of a node with a fault.
 func (n *Node) checkMediaPath() {
 	for _, r := range n.rooms.ListValues() {
-		r.checkConnectionAttempts()
+		r.media.SurveyClients(r.handleClientSurvey)
 	}
 	n.comparePaths()
 	n.mediaPath.AdvanceFault(n.monitor.ListPeers())
@@ -58,9 +59,10 @@ func (r *ownedRoom) hasJustMoved() bool {
 	return r.takeover.Time != 0 && r.takeover.PreviousOwner == "" && !r.takeover.IsDrain && r.node.loop.Now().Sub(r.takeover.Time) < detector.MoveCooldown
 }
 
-// checkConnectionAttempts finds the clients that reach a standby and not this node. It moves a room that has several, or no other, or one that canMoveFor.
-func (r *ownedRoom) checkConnectionAttempts() {
-	failed, connectedCount := r.media.CheckConnectionAttempts()
+// handleClientSurvey moves a room that has several clients which reach a standby and not this node, or no other, or one that canMoveFor.
+func (r *ownedRoom) handleClientSurvey(survey section.ClientSurvey) {
+	r.clientLosses = survey.Losses
+	failed, connectedCount := survey.Failed, survey.ConnectedCount
 	if len(failed) == 0 || r.hasJustMoved() {
 		return
 	}

@@ -13,7 +13,7 @@ import (
 func (n *Node) comparePaths() {
 	usage := n.workers.GetUsage()
 	switch n.mediaPath.AdvanceComparison(detector.LossObservation{
-		IsOverloaded: n.mayLoseMediaToLoad(), ReportedCount: usage.ReportedCount, LostCount: usage.LostCount, Clients: n.iterateConnectedClients,
+		IsOverloaded: n.mayLoseMediaToLoad(), ReportedCount: usage.ReportedCount, LostCount: usage.LostCount, Clients: n.sumClientLosses(),
 	}) {
 	case detector.OwnerRound:
 		for _, target := range n.mediaPath.StartRound(n.listOwnedPaths()) {
@@ -33,14 +33,12 @@ func (n *Node) mayLoseMediaToLoad() bool {
 		n.workers.GetUsage().CPUDemand > detector.MaxComparedDemand
 }
 
-func (n *Node) iterateConnectedClients(yield func(*mediaplane.Replica) bool) {
+func (n *Node) sumClientLosses() (sum detector.ClientLosses) {
 	for r := range n.rooms.IterateValues() {
-		for state := range r.media.IterateConnected() {
-			if replica := state.Session.Replica; replica != nil && !yield(replica) {
-				return
-			}
-		}
+		sum.ClientCount += r.clientLosses.ClientCount
+		sum.LossyCount += r.clientLosses.LossyCount
 	}
+	return sum
 }
 
 func (n *Node) listOwnedPaths() (rooms [][]detector.PathTarget) {

@@ -52,6 +52,8 @@ type ownedRoom struct {
 	dampedUntil eventloop.Time
 	// unsentCalls wait for sendCallsToHub.
 	unsentCalls []*calls.Call
+	// clientLosses is from the latest complete survey.
+	clientLosses detector.ClientLosses
 
 	// participantCount, reservedCount, hintedCount and replicatedCount are the room's part of the node's sums.
 	participantCount, reservedCount, hintedCount, replicatedCount int

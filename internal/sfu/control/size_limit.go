@@ -13,7 +13,7 @@ func (n *Node) checkSizeLimits() {
 		var survey detector.SizeSurvey
 		var affectedRooms []*ownedRoom
 		largePacketTime := n.workers.GetLargePacketTime(direction)
-		if n.mediaPath.NeedsSizeSurvey(largePacketTime) && !n.mayLoseMediaToLoad() {
+		if n.mediaPath.NeedsSizeSurvey(largePacketTime) && !n.mayLoseMediaToLoad() && n.mayHaveSizeLimit(direction) {
 			for r := range n.rooms.IterateValues() {
 				clients = r.media.AppendSizeClients(slices.Grow(clients[:0], r.media.GetMemberCount()), direction)
 				if survey.AddRoom(n.loop.Now(), &r.sizeLimit, r.hasJustMoved(), clients) {
@@ -27,6 +27,16 @@ func (n *Node) checkSizeLimits() {
 			}
 		}
 	}
+}
+
+// mayHaveSizeLimit saves the survey of every client on each tick of a node without video.
+func (n *Node) mayHaveSizeLimit(direction forwarder.Direction) bool {
+	for r := range n.rooms.IterateValues() {
+		if r.media.MayHaveSizeLimit(direction) {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *ownedRoom) applySizeVerdict(verdict detector.SizeVerdict) {

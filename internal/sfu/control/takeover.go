@@ -6,6 +6,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/generation"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/platform/prefetch"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/sfu/session"
 )
@@ -44,7 +45,9 @@ func (s *standbyRoom) promote(isPlanned bool) {
 		n.bursts.RecordTakeover(now, s.replica.CountLocalMembers())
 	}
 	r.media.Inherit(r.takeover, status.LastSerial)
-	for _, state := range s.replica.ListMembers() {
+	states := s.replica.ListMembers()
+	for index, state := range states {
+		prefetchStates(states[index:])
 		r.roster.InheritMember(state, r.takeover.FailureTime)
 		if m := r.media.GetMember(state.Record.ID); m != nil {
 			m.Inherit(s.owner.Epoch)
@@ -55,7 +58,7 @@ func (s *standbyRoom) promote(isPlanned bool) {
 	n.handleSurge()
 	r.sendCommand(mediaplane.PromoteRoom{Room: s.key})
 	r.media.UpdateBeaconProof()
-	r.media.AwaitSenders()
+	r.media.ReportAwaitedSenders()
 	r.updateCounts()
 	r.standbys.SendChanges()
 	r.announceOwnership()
@@ -71,6 +74,16 @@ func (s *standbyRoom) promote(isPlanned bool) {
 	})
 	n.takeovers.addTakeover(Takeover{Time: n.loop.GetWallTime(), Room: s.key.Name, Epoch: s.key.Epoch, PreviousOwner: s.owner.Address, IsPlanned: isPlanned})
 	r.logger.Info("room taken over", "previousOwner", s.owner.Address, "planned", isPlanned, "members", r.media.GetMemberCount())
+}
+
+// prefetchStates prefetches for later members than the first, whose states a standby has not read for a second.
+func prefetchStates(states []*wire.MemberState) {
+	const stageDistance = 4
+	if len(states) > 2*stageDistance {
+		prefetch.Object(states[2*stageDistance])
+		prefetch.Object(states[stageDistance].Session.Replica)
+		prefetch.Slice(states[stageDistance].Session.StandbyEpochs)
+	}
 }
 
 // claimHeader commits a takeover, and repeats until the store answers. A grant that the header

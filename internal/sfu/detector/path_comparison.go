@@ -1,7 +1,6 @@
 package detector
 
 import (
-	"iter"
 	"slices"
 	"time"
 
@@ -71,8 +70,7 @@ type LossObservation struct {
 	IsOverloaded bool
 	// ReportedCount is the sent packets that feedback covers in one measurement, and LostCount the lost ones among them.
 	ReportedCount, LostCount float64
-	// Clients yields the state of each connected client.
-	Clients iter.Seq[*mediaplane.Replica]
+	Clients                  ClientLosses
 }
 
 // PathTarget is one client of a round.
@@ -100,7 +98,7 @@ func (p *MediaPath) AdvanceComparison(loss LossObservation) Round {
 		return NoRound
 	case c.isSuspected:
 		return StandbyRound
-	case loss.LostCount > max(minSuspiciousLoss*loss.ReportedCount, minLostCount) || areMostClientsLossy(loss.Clients):
+	case loss.LostCount > max(minSuspiciousLoss*loss.ReportedCount, minLostCount) || loss.Clients.areMostLossy():
 		return OwnerRound
 	default:
 		c.faultCount = 0
@@ -150,14 +148,20 @@ func IsLossy(replica *mediaplane.Replica) bool {
 	return replica.Media.IsUnreachable || max(replica.Media.LossRate, replica.Media.UplinkLossRate) >= minSuspiciousLoss
 }
 
-func areMostClientsLossy(clients iter.Seq[*mediaplane.Replica]) bool {
-	lossyCount, connectedCount := 0, 0
-	for client := range clients {
-		if connectedCount++; IsLossy(client) {
-			lossyCount++
+// ClientLosses counts the connected clients that have a replica, and those among them for which IsLossy holds.
+type ClientLosses struct{ ClientCount, LossyCount int }
+
+// AddClient counts a connected client, unless replica is nil.
+func (l *ClientLosses) AddClient(replica *mediaplane.Replica) {
+	if replica != nil {
+		if l.ClientCount++; IsLossy(replica) {
+			l.LossyCount++
 		}
 	}
-	return lossyCount >= MinAffectedCount && 2*lossyCount >= connectedCount
+}
+
+func (l *ClientLosses) areMostLossy() bool {
+	return l.LossyCount >= MinAffectedCount && 2*l.LossyCount >= l.ClientCount
 }
 
 func (p *MediaPath) finishRound() {

@@ -78,33 +78,77 @@ func (s *Section) HasClientKnownTo(link *replication.Link) bool {
 	})
 }
 
-// CheckConnectionAttempts replaces the overdue sessions. It returns the members that reach a standby and not this node.
-func (s *Section) CheckConnectionAttempts() (failed []*wire.MemberState, connectedCount int) {
-	service, now := s.service, s.service.Monitor.GetRunningTime()
-	for _, m := range s.members.ListValues() {
-		current := m.getSession()
+// ClientSurvey is the result of SurveyClients.
+type ClientSurvey struct {
+	// Failed holds the members that reach a standby and not this node.
+	Failed         []*wire.MemberState
+	ConnectedCount int
+	Losses         detector.ClientLosses
+}
+
+// SurveyClients replaces the sessions whose connection is overdue, and calls done
+// unless the section has closed. A large one takes several steps.
+func (s *Section) SurveyClients(done func(ClientSurvey)) {
+	var survey ClientSurvey
+	s.clientScanner.StartScan(s.loop, s.members.ListValues(), func(m *Member) {
 		if m.IsConnected() {
-			connectedCount++
+			survey.ConnectedCount++
+			survey.Losses.AddClient(m.state.Session.Replica)
+		} else if m.advanceConnectionAttempt() {
+			survey.Failed = append(survey.Failed, m.state)
 		}
-		if current == nil || !current.IsConnecting() || service.Workers.IsOverloaded() {
-			continue
+	}, func() {
+		if !s.isClosed {
+			done(survey)
 		}
-		switch m.attempt.Advance(now, detector.AttemptObservation{
-			ListsStandbys: len(m.state.Session.StandbyEpochs) > 0, IsReachedByStandby: m.isProtected(),
-			HasHadMedia: m.negotiator.GetConnectTime() != 0, IsNodeSilent: service.MediaPath.IsOutboundSilent(),
-		}) {
-		case detector.AttemptOverdue:
-			if m.isAttached() && s.standbys.GetLiveLink() != nil {
-				m.replaceSession("the client has not reached the room's owner")
-			}
-		case detector.AttemptJustFailed:
-			service.MediaPath.RecordFailedClient(s.key.Name, m.state.Record.Identity)
-			fallthrough
-		case detector.AttemptFailed:
-			failed = append(failed, m.state)
+	})
+}
+
+func (m *Member) advanceConnectionAttempt() (hasFailed bool) {
+	s, service, current := m.section, m.section.service, m.getSession()
+	if current == nil || !current.IsConnecting() || service.Workers.IsOverloaded() {
+		return false
+	}
+	switch m.attempt.Advance(service.Monitor.GetRunningTime(), detector.AttemptObservation{
+		ListsStandbys: len(m.state.Session.StandbyEpochs) > 0, IsReachedByStandby: m.isProtected(),
+		HasHadMedia: m.negotiator.GetConnectTime() != 0, IsNodeSilent: service.MediaPath.IsOutboundSilent(),
+	}) {
+	case detector.AttemptOverdue:
+		if m.isAttached() && s.standbys.GetLiveLink() != nil {
+			m.replaceSession("the client has not reached the room's owner")
+		}
+	case detector.AttemptJustFailed:
+		service.MediaPath.RecordFailedClient(s.key.Name, m.state.Record.Identity)
+		return true
+	case detector.AttemptFailed:
+		return true
+	}
+	return false
+}
+
+// MayHaveSizeLimit is false only if AppendSizeClients would list no limited client in direction.
+// It reads only the members that have had a sign of one.
+func (s *Section) MayHaveSizeLimit(direction forwarder.Direction) bool {
+	suspects := &s.sizeSuspects[direction]
+	suspects.DeleteFunc(func(m *Member) bool { return m.getSession() == nil || !m.hasSizeLimitSign(direction) })
+	return slices.ContainsFunc(suspects.ListValues(), (*Member).IsConnected)
+}
+
+// updateSizeSuspects must follow each new session, and each change of its replica.
+func (m *Member) updateSizeSuspects() {
+	for direction := range forwarder.DirectionCount {
+		if suspects := &m.section.sizeSuspects[direction]; m.getSession() != nil && m.hasSizeLimitSign(direction) {
+			suspects.Put(m.state.Record.ID, m)
+		} else {
+			suspects.Delete(m.state.Record.ID)
 		}
 	}
-	return failed, connectedCount
+}
+
+func (m *Member) hasSizeLimitSign(direction forwarder.Direction) bool {
+	replica := m.state.Session.Replica
+	return replica != nil && replica.Media.SizeLosses[direction].IsSizeLimited ||
+		m.stalledSessionTime > m.section.service.MediaPath.GetHandshakeTime()
 }
 
 // AppendSizeClients appends the connected clients, with their losses in direction.

@@ -54,7 +54,11 @@ func (m *Member) isProtected() bool {
 }
 
 // Inherit continues the replicated session of the owner with previousEpoch, if that is possible.
-func (m *Member) Inherit(previousEpoch profile.Epoch) { m.negotiator.Inherit(previousEpoch) }
+func (m *Member) Inherit(previousEpoch profile.Epoch) {
+	m.negotiator.Inherit(previousEpoch)
+	m.awaitMedia()
+	m.updateSizeSuspects()
+}
 
 // AddSample takes the worker's sample of the session.
 func (m *Member) AddSample(sample *quality.Sample, isSilent bool) {
@@ -84,6 +88,7 @@ func (m *Member) IsOfLaterOwner(sessionID uint64) bool { return sessionID > m.se
 // Remove implements room.Media.
 func (m *Member) Remove() {
 	m.negotiator.End()
+	m.updateSizeSuspects()
 	m.section.members.Delete(m.state.Record.ID)
 }
 

@@ -41,12 +41,15 @@ type beaconProof struct {
 	unknownSender protocol.MemberID
 	// senderCount is that of the latest proof, and sizes the next.
 	senderCount int
+	scanner     eventloop.Scanner[*Member]
 }
 
 // UpdateBeaconProof rests on two facts. A standby that has taken the room says so before its
 // next message, and any other node claims a room only from an owner that is cut off from the gateways.
 func (s *Section) UpdateBeaconProof() {
 	service, state, now := s.service, &s.beaconProof, s.loop.Now()
+	// hasOwnOutage reads the terms, which must still be those of the proof in progress.
+	state.scanner.FinishScan()
 	state.clusterTerm.Extend(service.inputTime, beacon.MaxProofGap)
 	state.clusterTerm.Start = max(state.clusterTerm.Start, s.sizeSuspicionTime, service.GetDrainTime())
 	proofTime := min(state.clusterTerm.End, service.gatewayInputTime.Add(claimDelay))
@@ -62,7 +65,7 @@ func (s *Section) UpdateBeaconProof() {
 		}
 	}
 	if now.Sub(state.standbySilenceTime) < maxDepartureDelay {
-		for _, m := range s.members.ListValues() {
+		for m := range s.members.IterateValues() {
 			if m.getSession() != nil && m.getSession().GetUnreachableTime().Sub(state.standbySilenceTime) > minDepartureDelay {
 				state.departureTime = max(state.departureTime, m.getSession().GetUnreachableTime())
 			}
@@ -75,12 +78,11 @@ func (s *Section) UpdateBeaconProof() {
 	if !s.isSpanning && !s.hasMember(func(m *Member) bool { return m.state.Session.HasBeacon }) {
 		return
 	}
-	for m := range s.members.IterateValues() {
+	s.sendBeaconProof(func(m *Member) {
 		m.detectOwnOutage()
 		m.replaceSessionIfRestartFailed()
 		m.probeAbsence()
-	}
-	s.sendBeaconProof()
+	})
 	if now.Sub(state.rosterTerm.End) >= rosterReadInterval && !state.isReadingStore {
 		s.proveRosterByStore()
 	}
@@ -105,7 +107,7 @@ func (s *Section) proveRosterByStore() {
 		case err != nil || s.isClosed:
 		case header.Owner.Epoch <= s.key.Epoch:
 			state.rosterTerm.Extend(requestTime, beacon.MaxProofGap)
-			s.sendBeaconProof()
+			s.sendBeaconProof(func(*Member) {})
 		case s.roster.GetWriter() != nil:
 			// Unlike this read, a write detects a store that has lost data. Otherwise it is fenced, and the room yields.
 			s.roster.GetWriter().StageHeader()
@@ -113,44 +115,59 @@ func (s *Section) proveRosterByStore() {
 	})
 }
 
-func (s *Section) sendBeaconProof() {
-	state := &s.beaconProof
+// sendBeaconProof calls updateMember for each member before it lists that one. The terms and the set of members are
+// those of the call, and a large section's members are read in later steps. So each entry
+// is at least as recent as the terms, as in any proof, and a member that joins meanwhile joins after their end.
+func (s *Section) sendBeaconProof(updateMember func(*Member)) {
+	service, state := s.service, &s.beaconProof
 	proof := beacon.Proof{Ownership: []beacon.Term{state.clusterTerm}, Roster: state.rosterTerm}
 	for _, link := range s.standbys.ListLinks() {
 		if !link.Peer.IsClosed {
 			proof.Ownership = append(proof.Ownership, link.InputTerm)
 		}
 	}
+	listsMembers := s.loop.Now().Sub(state.rosterTerm.End) >= rosterReadInterval && !s.mayBeSuperseded() &&
+		!s.mayBeClaimedElsewhere()
+	if listsMembers {
+		proof.UnmovedRosterTime = min(state.clusterTerm.End, service.gatewayInputTime.Add(claimDelay))
+	}
+	unknownSender := state.unknownSender
+	if s.roster.GetWriter() != nil {
+		unknownSender = 0
+	}
 	proof.Senders = slices.Grow(proof.Senders, state.senderCount)
-	for m := range s.members.IterateValues() {
-		if publishing := m.getExpectedSources(); publishing != (protocol.Publishing{}) {
-			sender := beacon.Sender{
-				MemberID: m.state.Record.ID, Publishing: publishing, IsInherited: !m.entry.HasJoinedThisOwner(),
-				HasOwnOutage: m.hasOwnOutage(),
-			}
-			sender.AbsenceTime, sender.IsUnresponsive = m.absence.provenTime, m.absence.isUnresponsive
-			if !sender.IsInherited {
-				sender.ConnectTime = m.negotiator.GetConnectTime()
-			}
+	state.scanner.StartScan(s.loop, s.members.ListValues(), func(m *Member) {
+		updateMember(m)
+		proof.Senders = m.appendSender(proof.Senders)
+		if listsMembers && m.state.Session.Replica != nil && m.isMediaExpected() {
+			proof.Members = append(proof.Members, m.state.Record.ID)
+		}
+	}, func() {
+		state.senderCount = len(proof.Senders)
+		if unknownSender != 0 {
+			sender := beacon.Sender{MemberID: unknownSender, Publishing: protocol.Publishing{Microphone: true}}
 			proof.Senders = append(proof.Senders, sender)
 		}
-	}
-	state.senderCount = len(proof.Senders)
-	if service := s.service; service.Loop.Now().Sub(state.rosterTerm.End) >= rosterReadInterval && !s.mayBeSuperseded() &&
-		!s.mayBeClaimedElsewhere() {
-		proof.UnmovedRosterTime = min(state.clusterTerm.End, service.gatewayInputTime.Add(claimDelay))
-		for _, m := range s.members.ListValues() {
-			if m.state.Session.Replica != nil && m.isMediaExpected() {
-				proof.Members = append(proof.Members, m.state.Record.ID)
-			}
+		if !s.isClosed {
+			service.Workers.SendCommand(mediaplane.SetProof{Room: s.key, Proof: proof})
 		}
+	})
+}
+
+// appendSender appends the member if a proof must account for its silence.
+func (m *Member) appendSender(senders []beacon.Sender) []beacon.Sender {
+	publishing := m.getExpectedSources()
+	if publishing == (protocol.Publishing{}) {
+		return senders
 	}
-	if state.unknownSender != 0 && s.roster.GetWriter() == nil {
-		proof.Senders = append(proof.Senders, beacon.Sender{
-			MemberID: state.unknownSender, Publishing: protocol.Publishing{Microphone: true},
-		})
+	sender := beacon.Sender{
+		MemberID: m.state.Record.ID, Publishing: publishing, IsInherited: !m.entry.HasJoinedThisOwner(),
+		HasOwnOutage: m.hasOwnOutage(), AbsenceTime: m.absence.provenTime, IsUnresponsive: m.absence.isUnresponsive,
 	}
-	s.service.Workers.SendCommand(mediaplane.SetProof{Room: s.key, Proof: proof})
+	if !sender.IsInherited {
+		sender.ConnectTime = m.negotiator.GetConnectTime()
+	}
+	return append(senders, sender)
 }
 
 // getExpectedSources returns the sources for whose silence a proof must account.

@@ -1,9 +1,6 @@
 package section
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // A standby that takes over beyond a partition cannot claim, so the owner's writes still succeed.
 // A client never returns to a lower epoch within a session, so those that have followed it need new sessions.
@@ -15,6 +12,9 @@ const reclaimDelay = 6 * time.Second
 // isReclaimable reports whether the member is attached, its media stopped when a lost standby
 // could take over, and its own link works: it answers ICE checks, or has connected to a gateway since.
 func (m *Member) isReclaimable() bool {
+	if m.departureTime == 0 {
+		return false
+	}
 	connection, current, now := m.entry.GetConnection(), m.getSession(), m.section.loop.Now()
 	if connection == nil || current == nil || !current.IsOffline() || m.departureTime <= current.GetStartTime() ||
 		now.Sub(m.departureTime) < reclaimDelay {
@@ -29,7 +29,7 @@ func (m *Member) isReclaimable() bool {
 // is the owner.
 func (s *Section) ReclaimClients() {
 	if s.roster.GetWriter() == nil || s.isReclaiming || s.standbys.GetLossTime() == 0 ||
-		!slices.ContainsFunc(s.members.ListValues(), (*Member).isReclaimable) {
+		!s.hasMember((*Member).isReclaimable) {
 		return
 	}
 	s.isReclaiming = true

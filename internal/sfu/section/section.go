@@ -8,6 +8,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/media/forwarder"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
@@ -54,9 +55,12 @@ type Section struct {
 	// takeover is zero unless the section has come from a replica.
 	takeover Takeover
 
-	speakers    speakerList
-	claimProbe  claimProbe
-	beaconProof beaconProof
+	speakers      speakerList
+	claimProbe    claimProbe
+	beaconProof   beaconProof
+	clientScanner eventloop.Scanner[*Member]
+	// sizeSuspects includes each member with a session for which hasSizeLimitSign holds.
+	sizeSuspects [forwarder.DirectionCount]sorted.Map[protocol.MemberID, *Member]
 	// sizeSuspicionTime is the start of the latest suspicion of a size limit that concerned the section.
 	sizeSuspicionTime eventloop.Time
 	// isSpanning means that other sections rely on its proofs.

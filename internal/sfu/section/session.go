@@ -69,6 +69,7 @@ func (m *Member) startSession() {
 	m.attempt, m.standbyOnlyTime = detector.ConnectionAttempt{}, 0
 	s.lastSerial++
 	m.negotiator.Start(s.lastSerial, standbyEpochs)
+	m.updateSizeSuspects()
 }
 
 // replaceSession tells the client to rejoin. A detached one is told when it attaches.
@@ -119,6 +120,7 @@ func (m *Member) HandleReplica(replica *mediaplane.Replica) {
 		return
 	}
 	current.PublishReplica()
+	m.updateSizeSuspects()
 }
 
 // HandleSlots marks the tiles of members whose leave waits for the store, so that the client expects no picture for them.

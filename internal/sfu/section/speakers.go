@@ -27,16 +27,28 @@ func (s *Section) HandleSpeakers(detected protocol.Speakers) {
 	s.reportSpeakers()
 }
 
-// AwaitSenders marks the list as incomplete until the inherited members can be heard.
+// AwaitSenders marks the list as incomplete until the members of a recovered room can be heard.
 func (s *Section) AwaitSenders() {
-	list := &s.speakers
-	for _, m := range s.members.ListValues() {
-		list.awaitedIDs = append(list.awaitedIDs, m.state.Record.ID)
-		if replica := m.state.Session.Replica; replica != nil && replica.Media.IsDominantSpeaker {
-			list.detected.Dominant = m.state.Record.ID
-		}
+	for m := range s.members.IterateValues() {
+		m.awaitMedia()
 	}
 	s.checkAwaitedSenders()
+}
+
+// awaitMedia adds an inherited or recovered member to the list.
+func (m *Member) awaitMedia() {
+	list := &m.section.speakers
+	if m.isAudioAwaited() {
+		list.awaitedIDs = append(list.awaitedIDs, m.state.Record.ID)
+	}
+	if replica := m.state.Session.Replica; replica != nil && replica.Media.IsDominantSpeaker {
+		list.detected.Dominant = m.state.Record.ID
+	}
+}
+
+func (m *Member) isAudioAwaited() bool {
+	return !m.state.IsLeaving && !m.state.HasQuit() && !m.state.Record.IsSignallingOnly &&
+		m.state.GetEffectiveRecord().Publishing.Microphone && (m.getSession() == nil || !m.getSession().HasInput())
 }
 
 // awaitNewSession marks the list as incomplete while a member rejoins.
@@ -60,12 +72,15 @@ func (s *Section) checkAwaitedSenders() {
 		if m == nil {
 			return s.roster.GetWriter() != nil
 		}
-		return m.state.IsLeaving || m.state.HasQuit() || m.state.Record.IsSignallingOnly ||
-			!m.state.GetEffectiveRecord().Publishing.Microphone ||
-			m.getSession() != nil && m.getSession().HasInput()
+		return !m.isAudioAwaited()
 	})
+	s.ReportAwaitedSenders()
+}
+
+// ReportAwaitedSenders follows the last Member.Inherit. The list is incomplete until those members can be heard.
+func (s *Section) ReportAwaitedSenders() {
 	s.reportSpeakers()
-	if len(list.awaitedIDs) > 0 {
+	if len(s.speakers.awaitedIDs) > 0 {
 		s.loop.RunAfter(senderCheckInterval, s.checkAwaitedSenders)
 	}
 }
