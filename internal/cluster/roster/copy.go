@@ -140,19 +140,27 @@ func (c *Copy) findMember(id protocol.MemberID) (index int, isFound bool) {
 // applyToMembers deletes those who leave in one pass, since one deletion for each would take quadratic time.
 func (c *Copy) applyToMembers(changes []Change) {
 	hasLeft := map[protocol.MemberID]bool{}
-	for changeIndex := range changes {
-		change := &changes[changeIndex]
-		if change.Kind == protocol.ChangeLeave {
-			hasLeft[change.Record.ID] = true
-			continue
-		}
-		delete(hasLeft, change.Record.ID)
-		if index, isFound := c.findMember(change.Record.ID); isFound {
-			c.Members[index] = change.Record
-		} else {
-			c.Members = slices.Insert(c.Members, index, change.Record)
-		}
+	for index := range changes {
+		c.applyToMember(&changes[index], hasLeft)
 	}
+	c.deleteMembers(hasLeft)
+}
+
+// applyToMember only records a leave in hasLeft, for deleteMembers.
+func (c *Copy) applyToMember(change *Change, hasLeft map[protocol.MemberID]bool) {
+	if change.Kind == protocol.ChangeLeave {
+		hasLeft[change.Record.ID] = true
+		return
+	}
+	delete(hasLeft, change.Record.ID)
+	if index, isFound := c.findMember(change.Record.ID); isFound {
+		c.Members[index] = change.Record
+	} else {
+		c.Members = slices.Insert(c.Members, index, change.Record)
+	}
+}
+
+func (c *Copy) deleteMembers(hasLeft map[protocol.MemberID]bool) {
 	if len(hasLeft) > 0 {
 		c.Members = slices.DeleteFunc(c.Members, func(record Record) bool { return hasLeft[record.ID] })
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/protocol"
 )
 
 const (
@@ -100,12 +101,21 @@ func (l *loader) handlePage(entries [][]store.Entry) {
 // finishLoad takes the entries of the last page.
 func (l *loader) finishLoad(header Header, entries [][]store.Entry) {
 	decodeInSteps(l, entries[3], func(members []Record) {
-		loaded := newCopy(header, members, slices.Concat(l.pages...))
 		decodeInSteps(l, entries[5], func(attempts []Attempts) {
 			removals, err := parseRemovals(entries[4])
-			loaded.Removals, loaded.Attempts = removals, attempts
-			l.done(loaded, err)
+			loaded := Copy{Header: header, Members: members, Removals: removals, Attempts: attempts}
+			l.applyPages(loaded, err)
 		})
+	})
+}
+
+// applyPages makes the pages the log of loaded, applies them in steps, and ends the load.
+func (l *loader) applyPages(loaded Copy, err error) {
+	loaded.Log = slices.Concat(l.pages...)
+	hasLeft := map[protocol.MemberID]bool{}
+	eventloop.VisitInSteps(l.loop, loaded.Log, func(change Change) { loaded.applyToMember(&change, hasLeft) }, func() {
+		loaded.deleteMembers(hasLeft)
+		l.done(loaded, err)
 	})
 }
 
