@@ -8,7 +8,9 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/media/beacon"
 	"github.com/curvato/steadycall/internal/media/quality"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/detector"
@@ -26,6 +28,7 @@ type testNode struct {
 	loop     *eventloop.Loop
 	gateways *gatewaylink.Links
 	speakers *protocol.Speakers
+	proofs   []beacon.Proof
 }
 
 func (n *testNode) GetWriter() *roster.Writer   { return nil }
@@ -37,12 +40,22 @@ func (n *testNode) Broadcast(message protocol.ServerMessage) {
 	}
 }
 
-// testWorkers discards every command.
-type testWorkers struct{}
+// testWorkers discards every command but a proof.
+type testWorkers struct{ node *testNode }
 
-func (testWorkers) GetCount() int                { return 1 }
-func (testWorkers) ListEligible(string) []int    { return []int{0} }
-func (testWorkers) Send(int, mediaplane.Command) {}
+func (testWorkers) GetCount() int             { return 1 }
+func (testWorkers) ListEligible(string) []int { return []int{0} }
+
+func (w testWorkers) Send(_ int, command mediaplane.Command) {
+	if proof, isProof := command.(mediaplane.SetProof); isProof {
+		w.node.proofs = append(w.node.proofs, proof.Proof)
+	}
+}
+
+// silentStore never answers.
+type silentStore struct{ store.Store }
+
+func (silentStore) Execute(store.Transaction, func(store.Result, error)) {}
 
 func (testWorkers) GetLongestStall(eventloop.Time) time.Duration { return 0 }
 
@@ -70,9 +83,10 @@ func newNode() *testNode {
 	n.gateways = gatewaylink.New(gatewaylink.Config{Loop: n.loop, Monitor: monitor, Network: n})
 	service := section.NewService(section.Config{
 		Loop: n.loop, Random: rand.New(rand.NewPCG(1, 2)), RecordStart: func() {}, Monitor: monitor,
-		Workers: scheduler.NewPool(scheduler.Config{Loop: n.loop, Workers: testWorkers{},
+		Workers: scheduler.NewPool(scheduler.Config{Loop: n.loop, Workers: testWorkers{n},
 			GetRunningTime: monitor.GetRunningTime, Responder: &monitor.Responder}),
-		Cluster:   &detector.Cluster{Loop: n.loop, Monitor: monitor},
+		Cluster: &detector.Cluster{Loop: n.loop, Monitor: monitor, ListGateways: n.gateways.Describe},
+		Store:   silentStore{}, IsStoreFailing: func() bool { return false }, GetDrainTime: func() eventloop.Time { return 0 },
 		MediaPath: detector.NewMediaPath(n.loop, monitor.GetRunningTime, logger),
 	})
 	key := mediaplane.RoomKey{Name: "room", Epoch: 1}
