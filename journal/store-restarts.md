@@ -30,12 +30,16 @@ It is run B for "the store restarts while nodes are down". A disk that is only a
 **Cost.** After a power loss of the whole cluster, a node that does not return at its address blocks joins until `steadycall admin retire` or `open-generation`. `/readyz`, the logs and the API's error name it.
 The store already waits like that for each of its members.
 
-| Time from the store's return to a confirmed join, in virtual time | |
-|---|---|
-| Only the store restarts, with or without a dead node | 30 ms. Survivors do not wait for the write that verifies. |
-| Every process restarts | 120 to 130 ms |
-| Every process but one gateway restarts, and a node is dead | 120 to 130 ms |
-| Every process restarts, and a node is dead | 120 to 130 ms after its retirement |
+| From the store's return to a confirmed join, in virtual time | Without the check | With it |
+|---|---|---|
+| Only the store restarts, with or without a dead node | 30 ms | 30 ms. Survivors do not wait for the write that verifies. |
+| Every process restarts | 30 ms | 130 ms |
+| Every process but one gateway restarts, and a node is dead | 30 ms | 130 ms |
+| Every process restarts, and a node is dead | Not blocked | 120 ms after its retirement |
+
+**Search.** `search --requests --extended --first-seed 7300001 --count 3000` fails the same 14 seeds as ed375955: 11 late rejoins and 3 nodes that are not ready. Neither has a wrong answer,
+so these seeds show only that the check costs nothing there. A build that always awaits every node fails the same 4 of the first 1,000.
+That hides its cost, because the simulated operator retires a dead node within a second.
 
 ## Details
 
