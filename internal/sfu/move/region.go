@@ -99,8 +99,13 @@ func (r *Room) isStandby(address string) bool {
 	return slices.ContainsFunc(r.Standbys.ListLinks(), func(link *replication.Link) bool { return link.Address == address })
 }
 
-// canMoveWithoutRejoin reports whether target could take the room now, with every session.
+// canMoveWithoutRejoin reports whether target could take the room now, with every session. That includes the
+// session of a join in progress, whose loss would make every listener wait for that member's media.
 func (r *Room) canMoveWithoutRejoin(target *replication.Link) bool {
+	writer := r.Roster.GetWriter()
+	if writer == nil || writer.Staged.GetVersion() != writer.Committed.GetVersion() || r.Media.HasConnectingMember() {
+		return false
+	}
 	return !r.Standbys.IsAppointing() && !r.Media.HasQueuedRestart() && target.HasHistory() && r.Media.IsReadyToMove(target) &&
 		!slices.ContainsFunc(r.Standbys.ListLinks(), func(link *replication.Link) bool { return !link.IsLive() && !link.HasFailed() })
 }

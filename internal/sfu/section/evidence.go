@@ -65,6 +65,13 @@ func (s *Section) IsReadyToMove(link *replication.Link) bool {
 	})
 }
 
+// HasConnectingMember reports whether some member awaits its session, or the end of a handshake that has not failed.
+func (s *Section) HasConnectingMember() bool {
+	return s.hasMember(func(m *Member) bool {
+		return m.isAttached() && !m.state.Record.IsSignallingOnly && m.state.Session.Replica == nil && !m.state.HasOwnOutage
+	})
+}
+
 // IsCoveredBy reports whether link can reach every connected client.
 func (s *Section) IsCoveredBy(link *replication.Link) bool {
 	return !s.hasMember(func(m *Member) bool { return m.IsConnected() && !link.CanReach(m.state) })

@@ -30,6 +30,14 @@ func TestPartitionBetweenRegionsMovesOnlySectionsThatAreCutOff(t *testing.T) {
 	}
 }
 
+func TestMoveToAnotherRegionDuringJoinsCausesNoRejoin(t *testing.T) {
+	t.Parallel()
+	verdict, _ := runHealthyScenario(t, `{duration: 18s, links: {good: `+goodLink+`},
+cluster: {regions: {us: 2, eu: 2, in: 2}, zones: 2, region_rtt: {us-eu: 90ms, eu-in: 140ms, us-in: 200ms}},
+rooms: [{count: 12, size: 10, cameras: 0, spanning: 100%, links: good, join: {over: 12s}}]}`)
+	checkNoRejoin(t, verdict)
+}
+
 func TestFarStandbysTakeOverALostRegion(t *testing.T) {
 	t.Parallel()
 	_, result := runHealthyScenario(t, fmt.Sprintf(regionFaultScenario, "isolate"))
