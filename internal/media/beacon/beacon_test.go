@@ -102,13 +102,12 @@ func TestSilenceAfterAnInterruptionAssumesLostSpeech(t *testing.T) {
 		evidence Evidence
 		expected time.Duration
 	}{
-		"no microphone has been heard": {Evidence{}, 0},
-		"start of the term":            {Evidence{SilenceTime: startTime + second/10}, 100 * time.Millisecond},
-		"silence":                      {Evidence{SilenceTime: startTime + second}, maxLostSpeech},
-		"speech before the term":       {Evidence{SilenceTime: startTime + second, SpeechTime: startTime - 1}, maxLostSpeech},
-		"speech in the term":           {Evidence{SilenceTime: startTime + second, SpeechTime: startTime}, 0},
-		"rejoin in the term":           {Evidence{SilenceTime: startTime + second, RejoinTime: startTime}, 0},
-		"end of lostSpeechPeriod":      {Evidence{SilenceTime: startTime.Add(lostSpeechPeriod)}, 0},
+		"start of the term":       {Evidence{SilenceTime: startTime + second/10}, maxLostSpeech},
+		"silence":                 {Evidence{SilenceTime: startTime + second}, maxLostSpeech},
+		"speech before the term":  {Evidence{SilenceTime: startTime + second, SpeechTime: startTime - 1}, maxLostSpeech},
+		"speech in the term":      {Evidence{SilenceTime: startTime + second, SpeechTime: startTime}, 0},
+		"rejoin in the term":      {Evidence{SilenceTime: startTime + second, RejoinTime: startTime}, 0},
+		"end of lostSpeechPeriod": {Evidence{SilenceTime: startTime.Add(lostSpeechPeriod)}, 0},
 	} {
 		term := Term{startTime, 20 * second}
 		test.evidence.Term, test.evidence.DeliveryTerm = term, term

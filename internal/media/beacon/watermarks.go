@@ -200,8 +200,8 @@ func (w *Watermarks) Raise(evidence *Evidence, proof *Proof) Term {
 	w.Audio, w.Video = max(w.Audio, w.provenAudio), max(w.Video, w.provenVideo)
 	w.excuseAbsences(evidence, term, rosterTime)
 	w.LostSpeech = 0
-	if elapsed := w.Audio.Sub(evidence.Term.Start); max(evidence.SpeechTime, evidence.RejoinTime) < evidence.Term.Start && elapsed < lostSpeechPeriod {
-		w.LostSpeech = min(max(elapsed, 0), maxLostSpeech)
+	if start := evidence.Term.Start; max(evidence.SpeechTime, evidence.RejoinTime) < start && w.Audio.Sub(start) < lostSpeechPeriod {
+		w.LostSpeech = maxLostSpeech
 	}
 	if term.End.Sub(term.Start) >= videoDeadline {
 		w.listTime = max(w.listTime, term.End.Add(-videoTermLag))

@@ -142,8 +142,8 @@ func (e *roomEvidence) refreshCache(now eventloop.Time) {
 			e.microphonesTime = min(e.microphonesTime, input.Time)
 		}
 		switch p := e.room.participantsByMember[sender.MemberID]; {
-		case input.WasSpeaking && (p == nil || e.room.sections.isSpanning):
-			// That speech may not have reached the other partitions or sections.
+		case input.WasSpeaking:
+			// That speech may not have been forwarded, or not have reached the other partitions or sections.
 			input.Time = sender.ConnectTime
 		case p != nil && !p.uplink.Microphone.IsSilent:
 			// A failing network may pass the sender's other packets and drop its speech.
