@@ -25,6 +25,7 @@ In virtual time, 1,000 members are muted and confirmed in 60 ms, and in 70 ms wi
 (`BenchmarkMuteAll`, five runs, all on four cores of a busy machine, no media), the host had its result after 324 to 486 ms,
 and every member was told after 367 to 524 ms. With 1,000 Go SDK clients on those cores, one run took 1.3 and 1.5 s.
 Every member receives all 1,000 changes, so the cost is quadratic; a single change for the whole room would remove that.
+[shared-frames.md](shared-frames.md) has later figures.
 
 ## What remains
 

@@ -109,3 +109,33 @@ Each rule of the checker has a case that its previous version accepts. They ran 
   A repetition must now equal its command (`command_sequence_test.go`).
 - **Tombstones.** A reading found nothing beyond the limits in [tombstones.md](tombstones.md).
 - **Sections and the relay** need `TESTBED_SECTION_SIZE`. Without it no section opens, no worker gets a route, and relay datagrams are dropped. No token can name a section.
+
+# Review of the recorder and the simulated client, 59a92dc7 to ed375955
+
+A third reviewer, who wrote none of it, read the diffs of the checker's recorders, `references.go`, `sim/client.go`, `synthetic` and `controltest/client.go`.
+It did not read the new CPU and network models, or all of the other checker files.
+
+Every check that left `recorder_media.go` is in `recorder_video.go`: corrupt frames, foreign senders, undecodable frames, deadlines and lip sync.
+Two are new: a shown frame must have been decoded, and must not go back in capture time.
+
+## Restored
+
+| Code | Weakness | Now |
+|---|---|---|
+| `raceGateways` | A rival's handshake took only the round trips between regions, since the one on the client's link ran during the head start. So the client left a silent gateway up to 150 ms sooner than either SDK. | The link's two round trips follow the head start. No test changed. Earlier figures for the loss of a region were not measured again. |
+
+## Eased, and not restored
+
+| Change | Verdict |
+|---|---|
+| A decodable 90p fallback frame ends a stall and the failover's video gap, even if the tile never shows it | Decided in [guard-metrics.md](guard-metrics.md). Promise 3 therefore no longer bounds the return of the sharp stream, except for clients without the fallback. The stall of shown frames is reported, and is the one that a viewer sees. |
+| Video delay counts only shown frames (unlisted) | A sharp frame that the fallback has overtaken is left out, so high percentiles are lower than by the rule of 59a92dc7 and do not compare with it. No promise reads them. |
+| `Tile.Keyframes` omits the fallback stream's | A count of keyframes says nothing about that stream. |
+
+## Where the simulated client does better than a real one
+
+- Its two streams have equal capture times. A browser's differ by a few milliseconds, for which the selector's 12 ms allow.
+- It decodes a repaired frame after a later one (`AllowsReordering`), which the Go SDK does not do by default. 59a92dc7 did so too.
+- The race knows which gateways answer, and its first attempt has every gateway as a rival, where the SDKs have 15.
+
+The fallback's size, bitrate and frame rate equal those of `web/sdk/encodings.js`, and the playout is the Go SDK's own code.
