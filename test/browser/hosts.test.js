@@ -58,6 +58,7 @@ test("a host's controls on the meeting page", async (context) => {
   });
 
   await context.test('remove a member during a crash', async () => {
+    await page.click('#people-list li:nth-child(2) .more');
     await clickDuringCrash('#people-list li:nth-child(2) .remove', 3);
     await waitForStatus(`${MARKUP} was removed.`);
     await heckler.page.waitForSelector('#ended:not([hidden]) ::-p-text(You were removed)');

@@ -9,6 +9,7 @@ import {
   RECONNECTING_MESSAGE,
 } from './messages.js';
 import { PeopleList } from './people.js';
+import { bindReactions } from './reactions.js';
 import { watchRosterDelay } from './roster-delay.js';
 import { Stage } from './stage.js';
 
@@ -40,6 +41,13 @@ export function showCall(room, leaveCall) {
   new Stage(room);
   new PeopleList(room);
   const chat = new Chat(room, (message) => showCallError(message, 'chat'));
+  bindReactions(room, (message) => showCallError(message, 'reactions'));
+  const renderRoomState = () => {
+    setText('#room-topic', room.roomState.attributes.topic ?? '');
+    setVisible('#room-lock', room.roomState.isLocked);
+  };
+  room.on('roomStateChanged', renderRoomState);
+  renderRoomState();
   bindPanels((panelId) => panelId === 'chat-panel' && chat.markRead());
   bindShortcuts((message) => showCallError(message, 'shortcuts'));
 

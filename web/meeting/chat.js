@@ -6,6 +6,7 @@ const CHAT_TOPIC = 'chat';
 /** Bounds the page's memory in a long meeting; older messages are removed. */
 const MAX_MESSAGE_COUNT = 1000;
 const OWN_LABEL = 'You';
+const SERVER_LABEL = 'Announcement';
 
 /**
  * Returns a key that is equal for names that read alike.
@@ -36,7 +37,7 @@ export class Chat {
     this.#showError = showError;
     room.on('dataReceived', ({ topic, text, participant }) => {
       if (topic !== CHAT_TOPIC) return;
-      const message = createMessage(participant?.name ?? 'A former participant', text);
+      const message = createMessage(participant?.name ?? SERVER_LABEL, text);
       this.#insertEntry(message, participant);
     });
     room.on('dataLost', () => {
@@ -45,10 +46,14 @@ export class Chat {
     });
 
     const form = getElement('#chat-form', HTMLFormElement);
-    if (!room.localParticipant.rights.data) {
-      this.#input.readOnly = getElement('button', HTMLButtonElement, form).disabled = true;
-      this.#input.placeholder = 'Your link does not allow sending';
-    }
+    const { placeholder } = this.#input;
+    const renderRight = () => {
+      const canSend = room.localParticipant.rights.data;
+      this.#input.readOnly = getElement('button', HTMLButtonElement, form).disabled = !canSend;
+      this.#input.placeholder = canSend ? placeholder : 'Your link does not allow sending';
+    };
+    room.on('localParticipantUpdated', renderRight);
+    renderRight();
     this.#input.onkeydown = (event) => {
       if (event.key !== 'Enter' || event.shiftKey || event.isComposing) return;
       event.preventDefault();
@@ -127,7 +132,7 @@ export class Chat {
     const namesakes = entries.filter(({ dataset }) => dataset.nameKey === nameKey);
     const participants = [this.#room.localParticipant, ...this.#room.remoteParticipants.values()];
     const isAmbiguous =
-      nameKey === getNameKey(OWN_LABEL) ||
+      [OWN_LABEL, SERVER_LABEL].map(getNameKey).includes(nameKey) ||
       namesakes.some(({ dataset }) => dataset.identity !== identity) ||
       participants.some((other) => other.identity !== identity && getNameKey(other.name) === nameKey);
     if (isAmbiguous) for (const entry of namesakes) setText('.identity', `(${entry.dataset.identity})`, entry);

@@ -2,7 +2,7 @@
 import { isCharacterKey } from './controls.js';
 import { cloneTemplate, getElement, setText } from './dom.js';
 import { listEnabledSources } from './link.js';
-import { NO_PUBLISH_MESSAGE, describeCaptureError } from './messages.js';
+import { BLOCKED_SOURCE_MESSAGE, NO_PUBLISH_MESSAGE, describeCaptureError } from './messages.js';
 import { getPreference, setPreference } from './preferences.js';
 
 /** @type {Partial<Record<string, Source>>} */
@@ -18,6 +18,7 @@ export class Devices {
   #room;
   #showNotice;
   #hasStartedJoin = false;
+  #hadPublishRight = false;
   /**
    * The latest request for each source whose device has not opened yet. The source counts as on.
    * @type {Map<Source, symbol>}
@@ -59,6 +60,7 @@ export class Devices {
       .on('localTrackChanged', (source, track) => this.#handleTrackChange(source, track?.mediaStreamTrack))
       .on('mutedByServer', (source) => this.#handleMute(source))
       .on('audioPlaybackChanged', () => this.#render())
+      .on('localParticipantUpdated', () => this.#renderButtons())
       .on('connectionStateChanged', () => {
         this.#hasStartedJoin = true;
         void this.#render();
@@ -75,6 +77,13 @@ export class Devices {
     if (outputId && (await listDevices('audiooutput')).some(({ deviceId }) => deviceId === outputId)) {
       await this.#selectDevice('audiooutput', outputId);
     }
+  }
+
+  /** Opens the devices that the waiting room has turned off, as far as the member may use them. */
+  async reopenChoices() {
+    const { rights, blockedSources } = this.#room.localParticipant;
+    const sources = listEnabledSources().filter((source) => rights.publish && !blockedSources.includes(source));
+    await Promise.all(sources.map((source) => this.#setEnabled(source, true)));
   }
 
   /** @param {Source} source */
@@ -171,8 +180,8 @@ export class Devices {
     this.#showNotice([...muteNotices, ...this.#problems.values()].join(' '));
   }
 
-  async #render() {
-    const { rights, tracks } = this.#room.localParticipant;
+  #renderButtons() {
+    const { rights, blockedSources } = this.#room.localParticipant;
     const cameraState = this.#isRequested('camera') ? 'Camera is starting…' : 'Camera is off';
     setText('#preview-placeholder', rights.publish ? cameraState : NO_PUBLISH_MESSAGE);
     for (const button of this.#buttons) {
@@ -181,10 +190,19 @@ export class Devices {
       getElement('use', SVGUseElement, button).setAttribute('href', `#icon-${icon}`);
       button.ariaPressed = String(this.#isRequested(source));
       button.ariaBusy = String(this.#startingRequests.has(source));
-      button.disabled = !rights.publish;
-      if (button.disabled) button.title = NO_PUBLISH_MESSAGE;
+      const wasDisabled = button.disabled;
+      button.disabled = !rights.publish || blockedSources.includes(source);
+      const isRefusedByLink = !rights.publish && !this.#hadPublishRight;
+      if (button.disabled) button.title = isRefusedByLink ? NO_PUBLISH_MESSAGE : BLOCKED_SOURCE_MESSAGE;
+      else if (wasDisabled) button.title = String(button.ariaLabel);
       button.hidden = source === 'screen' && !navigator.mediaDevices?.getDisplayMedia; // Phones lack it.
     }
+    this.#hadPublishRight ||= rights.publish;
+  }
+
+  async #render() {
+    this.#renderButtons();
+    const { tracks } = this.#room.localParticipant;
     for (const menu of this.element.querySelectorAll('select')) {
       const kind = menu.dataset.kind ?? '';
       const devices = await listDevices(kind);

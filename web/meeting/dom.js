@@ -46,9 +46,9 @@ export function setText(selector, text, root = document) {
   if (element.textContent !== text) element.textContent = text;
 }
 
-/** @param {'prejoin' | 'call' | 'ended'} visibleId */
+/** @param {'prejoin' | 'waiting' | 'call' | 'ended'} visibleId */
 export function showScreen(visibleId) {
-  for (const id of ['prejoin', 'call', 'ended']) setVisible(`#${id}`, id === visibleId);
+  for (const id of ['prejoin', 'waiting', 'call', 'ended']) setVisible(`#${id}`, id === visibleId);
 }
 
 /**

@@ -1,7 +1,11 @@
 // A host's controls. The server checks the right; the page only hides what would be refused.
 
-/** @import { Enforcement, Participant, Room, Source } from '../sdk/index.js' */
+/** @import { Enforcement, RemoteParticipant, Room, Source } from '../sdk/index.js' */
 import { cloneTemplate, getElement, setText, setVisible } from './dom.js';
+import { formatInvitationLink } from './link.js';
+import { bindWaitingList } from './waiting.js';
+
+/** @typedef {(request: Promise<Enforcement | void>, successMessage: string) => void} ReportResult */
 
 const MAX_LISTED_NAMES = 3;
 
@@ -26,7 +30,18 @@ export class HostControls {
   /** @param {Room} room */
   constructor(room) {
     this.#room = room;
-    setVisible('#host-controls', true);
+    const render = () => this.#renderRoomControls();
+    room.on('localParticipantUpdated', render).on('roomStateChanged', render);
+    render();
+    bindWaitingList(room, (request, successMessage) => this.#reportResult(request, successMessage));
+    getElement('#lower-hands-button', HTMLButtonElement).onclick = () =>
+      this.#reportResult(room.lowerAllHands(), 'All hands are lowered.');
+    getElement('#invite-button', HTMLButtonElement).onclick = () =>
+      this.#reportResult(this.#showInvitation(), 'This link admits one guest within 4 hours.');
+    getElement('#topic-button', HTMLButtonElement).onclick = () => {
+      const topic = prompt("The meeting's topic", room.roomState.attributes.topic);
+      if (topic !== null) void this.#reportResult(room.setRoomAttributes({ topic }), 'The topic is saved.');
+    };
     getElement('#mute-all-button', HTMLButtonElement).onclick = () =>
       this.#reportResult(room.muteAll(), 'Everyone else is muted.');
     getElement('#end-button', HTMLButtonElement).onclick = () => {
@@ -34,13 +49,59 @@ export class HostControls {
     };
   }
 
+  #renderRoomControls() {
+    const room = this.#room;
+    const { isLocked, hasWaitingRoom, blockedSources } = room.roomState;
+    setVisible('#host-controls', Boolean(room.localParticipant.rights.host));
+    this.#renderToggle('#lock-button', isLocked, (isOn) => room.setLocked(isOn));
+    this.#renderToggle('#waiting-room-button', hasWaitingRoom, (isOn) => room.setWaitingRoomEnabled(isOn));
+    this.#renderToggle('#block-all-button', blockedSources.includes('microphone'), (isOn) =>
+      room.setSourcesBlockedForAll(isOn),
+    );
+  }
+
   /**
-   * Adds the buttons to the row of a remote participant, or updates them.
+   * Shows the stored state of a toggle button, whose click requests the other one.
+   * @param {string} selector
+   * @param {boolean} isOn
+   * @param {(isOn: boolean) => Promise<Enforcement | void>} requestState
+   * @param {HTMLElement} [group] The actions of one participant.
+   */
+  #renderToggle(selector, isOn, requestState, group) {
+    const button = getElement(selector, HTMLButtonElement, group);
+    const subject = group ? `${group.ariaLabel}: ${button.textContent}` : button.textContent;
+    button.ariaPressed = String(isOn);
+    button.onclick = () => this.#reportResult(requestState(!isOn), `${subject} is ${isOn ? 'off' : 'on'}.`);
+  }
+
+  async #showInvitation() {
+    setVisible('#invitation', false);
+    const link = formatInvitationLink(await this.#room.createInvitation());
+    setText('#invitation span', link);
+    setVisible('#invitation', true);
+    getElement('#invitation button', HTMLButtonElement).onclick = () =>
+      this.#reportResult(navigator.clipboard.writeText(link), 'The link is copied.');
+  }
+
+  /**
+   * Adds the buttons to the row of a remote participant, updates them, or removes them with the host right.
    * @param {HTMLElement} row
-   * @param {Participant} participant
+   * @param {RemoteParticipant} participant
    */
   renderActions(row, participant) {
+    const room = this.#room;
+    if (!room.localParticipant.rights.host) return row.querySelector('.host-actions')?.remove();
     if (!row.querySelector('.host-actions')) row.append(this.#createActions(participant));
+    const group = getElement('.host-actions', HTMLElement, row);
+    const isBlocked = participant.blockedSources.includes('microphone');
+    this.#renderToggle('.block', isBlocked, (isOn) => room.setSourcesBlocked(participant, isOn), group);
+    for (const right of /** @type {const} */ (['publish', 'host'])) {
+      /** @param {boolean} isOn */
+      const setRight = (isOn) =>
+        isOn ? room.promoteParticipant(participant, [right]) : room.demoteParticipant(participant, [right]);
+      this.#renderToggle(`[data-right=${right}]`, Boolean(participant.rights[right]), setRight, group);
+    }
+    getElement('.lower-hand', HTMLButtonElement, group).disabled = !participant.isHandRaised;
     // A hidden button would move the next one under the pointer, and a double click would press that too.
     for (const [source, isOn] of Object.entries({
       microphone: participant.isMicrophoneEnabled,
@@ -50,20 +111,25 @@ export class HostControls {
       getElement(`[data-mutes=${source}]`, HTMLButtonElement, row).disabled = !isOn;
   }
 
-  /** @param {Participant} participant */
+  /** @param {RemoteParticipant} participant */
   #createActions(participant) {
     const actions = cloneTemplate('#host-actions-template');
     const { name } = participant;
     actions.setAttribute('aria-label', name);
-    for (const button of actions.querySelectorAll('button')) {
-      const source = /** @type {Source | undefined} */ (button.dataset.mutes);
-      button.onclick = () => {
-        if (source)
-          void this.#reportResult(this.#room.muteParticipant(participant, [source]), `${name}: ${source} turned off.`);
-        else if (confirm(`Remove ${name}? Their link will no longer work.`))
-          void this.#reportResult(this.#room.removeParticipant(participant), `${name} was removed.`);
-      };
+    for (const source of /** @type {Source[]} */ (['microphone', 'camera', 'screen'])) {
+      getElement(`[data-mutes=${source}]`, HTMLButtonElement, actions).onclick = () =>
+        this.#reportResult(this.#room.muteParticipant(participant, [source]), `${name}: ${source} turned off.`);
     }
+    getElement('.remove', HTMLButtonElement, actions).onclick = () => {
+      if (confirm(`Remove ${name}? Their link will no longer work.`))
+        void this.#reportResult(this.#room.removeParticipant(participant), `${name} was removed.`);
+    };
+    getElement('.lower-hand', HTMLButtonElement, actions).onclick = () =>
+      this.#reportResult(this.#room.setHandRaised(false, participant), `${name}: hand lowered.`);
+    const moreButton = getElement('.more', HTMLButtonElement, actions);
+    moreButton.onclick = () => {
+      moreButton.ariaExpanded = String(!getElement('.more-actions', HTMLElement, actions).toggleAttribute('hidden'));
+    };
     return actions;
   }
 

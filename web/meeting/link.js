@@ -107,3 +107,14 @@ function decodeClaims(token) {
     throw new Error('The token in the address is damaged. Check that the whole link was copied.', { cause });
   }
 }
+
+/**
+ * Returns this page's address with `token` in place of its own.
+ * @param {string} token
+ */
+export function formatInvitationLink(token) {
+  const address = new URL(location.href);
+  const gateways = new URLSearchParams(address.hash.slice(1)).get('gateways');
+  address.hash = String(new URLSearchParams({ token, ...(gateways && { gateways }) }));
+  return address.href;
+}

@@ -7,6 +7,7 @@ import { getElement, setText, setVisible, showScreen } from './dom.js';
 import { checkExpiry, findReachableAddress, importDisabledSources, parseMeetingLink } from './link.js';
 import { END_MESSAGES, TOKEN_ADVICE } from './messages.js';
 import { runPrejoin } from './prejoin.js';
+import { waitForAdmission } from './waiting.js';
 
 /** The page's room. In the console it is `room`, or `(await import('/meeting/main.js')).room`. */
 const room = new Room();
@@ -46,11 +47,16 @@ async function runMeeting() {
     showEnd(END_MESSAGES[reason] ?? `You were disconnected (${reason})`, '', reason !== 'removed'),
   );
   await room.connect(link.gatewayUrls, link.token, { name, videoCodec: link.videoCodec });
-  getElement('#call-devices', HTMLElement).append(devices.element);
-  showCall(room, () => {
+  const leaveCall = () => {
     showEnd('Leaving the meeting…', '', false);
     void room.disconnect();
-  });
+  };
+  if (room.localParticipant.isWaiting) {
+    await waitForAdmission(room, leaveCall);
+    void devices.reopenChoices();
+  }
+  getElement('#call-devices', HTMLElement).append(devices.element);
+  showCall(room, leaveCall);
 }
 
 /** Loads the page again, from another gateway if its own is down. */

@@ -28,6 +28,7 @@ export const MEDIA_UNREACHABLE_MESSAGE =
   'Audio and video cannot connect, so nobody hears or sees you. A firewall may block them. Still trying…';
 
 export const NO_PUBLISH_MESSAGE = 'Your link does not allow a microphone, camera or screen share';
+export const BLOCKED_SOURCE_MESSAGE = 'A host keeps this turned off';
 
 /**
  * These replace the server's text, which is written for programmers.
@@ -45,6 +46,7 @@ export const END_MESSAGES = {
   replaced: 'You joined this meeting from another tab or device',
   removed: 'You were removed from the meeting',
   'room-ended': 'The meeting has ended',
+  'room-locked': 'This meeting is locked',
   'roster-lost': 'The server has lost its record of this call',
   'invalid-token': 'This meeting link is not valid',
   'token-expired': 'This meeting link has expired',

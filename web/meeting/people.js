@@ -1,6 +1,11 @@
-/** @import { Participant, Room } from '../sdk/index.js' */
+/** @import { LocalParticipant, RemoteParticipant, Room } from '../sdk/index.js' */
 import { cloneTemplate, getElement, renderAvatar, setText, setVisible } from './dom.js';
 import { HostControls } from './host.js';
+
+/** @typedef {LocalParticipant | RemoteParticipant} Participant */
+
+/** The lowest value of the CSS property `order`. */
+const MIN_ORDER = -(2 ** 31);
 
 /** The participant list. An event updates only its own row, so the cost does not grow with the room. */
 export class PeopleList {
@@ -16,13 +21,21 @@ export class PeopleList {
   /** @param {Room} room */
   constructor(room) {
     this.#room = room;
-    this.#hostControls = room.localParticipant.rights.host ? new HostControls(room) : undefined;
+    this.#hostControls = new HostControls(room);
+    let wasHost = room.localParticipant.rights.host;
     room
       .on('participantConnected', (participant) => this.#addRow(participant))
       .on('participantUpdated', (participant) => this.#renderRow(participant))
       .on('participantDisconnected', (participant) => this.#removeRow(participant))
       .on('localTrackChanged', () => this.#renderRow(room.localParticipant))
-      .on('activeSpeakersChanged', (speakers) => {
+      .on('localParticipantUpdated', () => {
+        const { localParticipant: local } = room;
+        for (const participant of local.rights.host === wasHost ? [local] : this.#rows.keys())
+          this.#renderRow(participant);
+        wasHost = local.rights.host;
+      })
+      .on('activeSpeakersChanged', (activeSpeakers) => {
+        const speakers = /** @type {Participant[]} */ (activeSpeakers);
         for (const participant of [...this.#speakers, ...speakers]) this.#renderRow(participant);
         this.#speakers = speakers;
       });
@@ -55,10 +68,16 @@ export class PeopleList {
     renderAvatar(row, participant);
     setText('bdi', participant.name, row);
     setText('.suffix', participant === this.#room.localParticipant ? ' (you)' : '', row);
+    const { rights, attributes, blockedSources } = participant;
+    const labels = [rights.host && 'Host', !rights.publish && 'Viewer', blockedSources.length > 0 && 'Kept muted'];
+    setText('.detail', [...labels, attributes.status].filter(Boolean).join(' · '), row);
+    // Raised hands come first, in the order of their versions.
+    row.style.order = participant.isHandRaised ? String(MIN_ORDER + participant.handVersion) : '';
+    setVisible('.hand', participant.isHandRaised, row);
     setVisible('.sharing', participant.isScreenShareEnabled, row);
     setVisible('.camera', participant.isCameraEnabled, row);
     setVisible('.muted', !participant.isMicrophoneEnabled, row);
-    if (participant !== this.#room.localParticipant) this.#hostControls?.renderActions(row, participant);
+    if ('videoTracks' in participant) this.#hostControls.renderActions(row, participant);
   }
 
   #renderCount() {

@@ -31,6 +31,7 @@ export class Stage {
       'participantConnected',
       'participantUpdated',
       'participantDisconnected',
+      'localParticipantUpdated',
       'localTrackChanged',
       'trackPaused',
       'trackResumed',

@@ -42,6 +42,7 @@ export class Tile {
     setText('bdi', participant.name, this.element);
     setText('.suffix', suffix, this.element);
     setVisible('.muted', source === 'camera' && !participant.isMicrophoneEnabled, this.element);
+    setVisible('.hand', source === 'camera' && participant.isHandRaised, this.element);
     renderAvatar(this.element, participant);
     this.element.classList.toggle('featured', isFeatured);
     this.element.classList.toggle('mirrored', isLocal && source === 'camera');

@@ -1,8 +1,9 @@
 /** @import { DisconnectReason } from './events.js' */
 /** @import { Participant } from './participant.js' */
-/** @import { Command, CommandResult, SendMessage, Source } from './protocol.js' */
+/** @import { Command, CommandResult, Right, SendMessage, Source } from './protocol.js' */
+import { checkLimit, checkText, countBytes } from './data.js';
 import { SteadycallError } from './errors.js';
-import { COMMAND_TIMEOUT_MS, MAX_PENDING_COMMANDS, SOURCES } from './protocol.js';
+import { COMMAND_TIMEOUT_MS, MAX_PENDING_COMMANDS, MAX_ROOM_ATTRIBUTE_BYTES, RIGHTS, SOURCES } from './protocol.js';
 
 /**
  * The state of a stored command.
@@ -11,13 +12,53 @@ import { COMMAND_TIMEOUT_MS, MAX_PENDING_COMMANDS, SOURCES } from './protocol.js
  * @property {string[]} pending The identities for which that is not proven.
  */
 
-/** @param {Source[]} sources */
-export function encodeSources(sources) {
-  if (!Array.isArray(sources) || sources.length === 0 || !sources.every((source) => SOURCES.includes(source))) {
-    const message = `sources is ${JSON.stringify(sources)}, expected a list of any of ${SOURCES.join(', ')}`;
+/** @typedef {Enforcement & {token?: string}} CommandReply */
+
+/** No other action undoes these, so their order does not matter. */
+const UNORDERED_ACTIONS = ['mute', 'mute-all', 'remove', 'end', 'invite'];
+
+/**
+ * @param {string} parameter
+ * @param {string[]} names
+ * @param {string[]} knownNames
+ */
+function encodeFlags(parameter, names, knownNames) {
+  if (!Array.isArray(names) || names.length === 0 || !names.every((name) => knownNames.includes(name))) {
+    const message = `${parameter} is ${JSON.stringify(names)}, expected a list of any of ${knownNames.join(', ')}`;
     throw new SteadycallError('bad-request', message);
   }
-  return Object.fromEntries(sources.map((source) => [source, true]));
+  return Object.fromEntries(names.map((name) => [name, true]));
+}
+
+/** @param {Source[]} sources */
+export const encodeSources = (sources) => encodeFlags('sources', sources, SOURCES);
+
+/** @param {Right[]} rights */
+export const encodeRights = (rights) => encodeFlags('rights', rights, RIGHTS);
+
+/**
+ * Returns a copy of `patch`. The server checks the exact limit, but closes the connection of a much larger message.
+ * @param {Record<string, string>} patch
+ */
+export function encodeAttributes(patch) {
+  if (typeof patch !== 'object' || patch === null || Array.isArray(patch))
+    throw new SteadycallError('bad-request', 'attributes is not an object of strings');
+  for (const [key, value] of Object.entries(patch)) {
+    checkText('an attribute key', key);
+    checkText(`attribute ${JSON.stringify(key)}`, value);
+  }
+  checkLimit('the byte count of attributes', countBytes(JSON.stringify(patch)), MAX_ROOM_ATTRIBUTE_BYTES);
+  return { ...patch };
+}
+
+/**
+ * Returns whether `command` must wait for the result of `earlier`, so that they take effect in order.
+ * @param {Command} command
+ * @param {Command} earlier
+ */
+function mustFollow(command, earlier) {
+  if (UNORDERED_ACTIONS.includes(command.action) || UNORDERED_ACTIONS.includes(earlier.action)) return false;
+  return !command.identity || !earlier.identity || command.identity === earlier.identity;
 }
 
 /** @param {Participant} participant */
@@ -26,12 +67,12 @@ export function getIdentity(participant) {
   throw new SteadycallError('bad-request', 'participant is not a Participant of the room');
 }
 
-/** A host's commands. Each is repeated after every confirmed Joined, until its result or its timeout. */
+/** A member's commands. Each is repeated after every confirmed Joined, until its result or its timeout. */
 export class CommandSender {
   #send;
   #sequence = 0;
   #isConfirmed = false;
-  /** @type {Map<number, {command: Command, handleResult: (result: Enforcement | SteadycallError) => void}>} */
+  /** @type {Map<number, {command: Command, isSent: boolean, handleResult: (result: CommandReply | SteadycallError) => void}>} */
   #pending = new Map();
 
   /** @param {SendMessage} send */
@@ -41,7 +82,7 @@ export class CommandSender {
 
   /**
    * @param {Omit<Command, 'sequence'>} content
-   * @returns {Promise<Enforcement>}
+   * @returns {Promise<CommandReply>}
    */
   sendCommand(content) {
     return new Promise((resolve, reject) => {
@@ -52,32 +93,47 @@ export class CommandSender {
         const message = `the command had no result within ${COMMAND_TIMEOUT_MS} ms; it may have taken effect`;
         handleResult(new SteadycallError('unavailable', message));
       }, COMMAND_TIMEOUT_MS);
-      /** @param {Enforcement | SteadycallError} result */
+      /** @param {CommandReply | SteadycallError} result */
       const handleResult = (result) => {
         clearTimeout(timer);
         this.#pending.delete(command.sequence);
         if (result instanceof SteadycallError) reject(result);
         else resolve(result);
+        this.#sendDueCommands();
       };
-      this.#pending.set(command.sequence, { command, handleResult });
-      if (this.#isConfirmed) this.#send({ command });
+      this.#pending.set(command.sequence, { command, isSent: false, handleResult });
+      this.#sendDueCommands();
     });
   }
 
   /** @param {boolean} isConfirmed Whether the Joined is not provisional. */
   handleJoined(isConfirmed) {
     this.#isConfirmed = isConfirmed;
-    if (isConfirmed) for (const { command } of this.#pending.values()) this.#send({ command });
+    for (const entry of this.#pending.values()) entry.isSent = false;
+    this.#sendDueCommands();
+  }
+
+  #sendDueCommands() {
+    const entries = this.#isConfirmed ? [...this.#pending.values()] : [];
+    for (const [index, entry] of entries.entries()) {
+      const { command } = entry;
+      if (entry.isSent || entries.slice(0, index).some((earlier) => mustFollow(command, earlier.command))) continue;
+      entry.isSent = true;
+      this.#send({ command });
+    }
   }
 
   /** @param {CommandResult} result */
-  handleResult({ sequence, enforced, pending = [], error }) {
-    const result = error ? new SteadycallError(error.code, error.message) : { enforced, pending };
+  handleResult({ sequence, enforced, pending = [], token, error }) {
+    const result = error
+      ? new SteadycallError(error.code, error.message)
+      : { enforced, pending, ...(token && { token }) };
     this.#pending.get(sequence)?.handleResult(result);
   }
 
   /** @param {DisconnectReason} [reason] The sender's own leave confirms an end, since it is the last. */
   close(reason) {
+    this.#isConfirmed = false;
     const error = new SteadycallError('disconnected', 'the room disconnected before the command had a result');
     for (const { command, handleResult } of this.#pending.values())
       handleResult(command.action === 'end' && reason === 'room-ended' ? { enforced: false, pending: [] } : error);

@@ -14,7 +14,7 @@ const UNIT_INTERVAL_MS = 1000 / 30;
 const BURST_UNITS = 100;
 
 /** @param {string} text */
-const countBytes = (text) => new TextEncoder().encode(text).length;
+export const countBytes = (text) => new TextEncoder().encode(text).length;
 
 /**
  * The server would refuse the message, and then every later one for the gap in the sequence.
@@ -22,7 +22,7 @@ const countBytes = (text) => new TextEncoder().encode(text).length;
  * @param {number} value
  * @param {number} limit
  */
-function checkLimit(quantity, value, limit) {
+export function checkLimit(quantity, value, limit) {
   if (value > limit) throw new SteadycallError('too-large', `${quantity} is ${value}; the limit is ${limit}`);
 }
 
@@ -31,7 +31,7 @@ function checkLimit(quantity, value, limit) {
  * @param {string} name
  * @param {unknown} value
  */
-function checkText(name, value) {
+export function checkText(name, value) {
   if (typeof value !== 'string')
     throw new SteadycallError('bad-request', `${name} is of type ${typeof value}, expected a string`);
   if (!value.isWellFormed())
@@ -174,6 +174,8 @@ export class DataExchange {
    * @param {number} sequence
    */
   acceptDelivery(senderId, sequence) {
+    // The server API repeats no message, and its sequence can restart after a loss of the store.
+    if (senderId === 0) return true;
     if (sequence <= (this.#lastSequenceBySender.get(senderId) ?? 0)) return false;
     this.#lastSequenceBySender.set(senderId, sequence);
     return true;

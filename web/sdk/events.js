@@ -1,6 +1,6 @@
 /** @import { SteadycallError } from './errors.js' */
 /** @import { Participant, RemoteParticipant } from './participant.js' */
-/** @import { LeaveReason, PauseReason, ServerErrorCode, Source } from './protocol.js' */
+/** @import { Attributes, LeaveReason, PauseReason, ServerErrorCode, Source } from './protocol.js' */
 /** @import { LocalTrack, RemoteVideoTrack } from './track.js' */
 
 /** @typedef {'disconnected' | 'connecting' | 'connected' | 'reconnecting'} ConnectionState */
@@ -14,6 +14,8 @@
  * @property {Source[]} pendingSources The local sources whose change the other members do not see yet.
  */
 /** @typedef {{text: string, topic: string, reliable: boolean, participant: RemoteParticipant | undefined}} DataMessage */
+/** @typedef {{isLocked: boolean, hasWaitingRoom: boolean, blockedSources: Source[], attributes: Attributes}} RoomState */
+/** @typedef {{kind: string, count: number, participants: Participant[]}} Reaction A large room names no participants. */
 
 /**
  * The events of a Room, with their arguments. docs/javascript-sdk.md describes each.
@@ -28,6 +30,10 @@
  *   participantConnected: [participant: RemoteParticipant],
  *   participantUpdated: [participant: RemoteParticipant],
  *   participantDisconnected: [participant: RemoteParticipant, reason: LeaveReason],
+ *   localParticipantUpdated: [participant: Participant],
+ *   waitingParticipantsChanged: [],
+ *   roomStateChanged: [state: RoomState],
+ *   reactionsReceived: [reactions: Reaction[]],
  *   trackPublished: [track: RemoteVideoTrack, participant: RemoteParticipant],
  *   trackUnpublished: [track: RemoteVideoTrack, participant: RemoteParticipant],
  *   trackPaused: [track: RemoteVideoTrack, reason: PauseReason],

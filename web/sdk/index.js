@@ -11,9 +11,12 @@ export { LocalTrack, RemoteVideoTrack, Track } from './track.js';
 /** @typedef {import('./events.js').ConnectionState} ConnectionState */
 /** @typedef {import('./events.js').DataMessage} DataMessage */
 /** @typedef {import('./events.js').DisconnectReason} DisconnectReason */
+/** @typedef {import('./events.js').Reaction} Reaction */
 /** @typedef {import('./events.js').RoomEvents} RoomEvents */
+/** @typedef {import('./events.js').RoomState} RoomState */
 /** @typedef {import('./events.js').RosterStatus} RosterStatus */
 /** @typedef {import('./protocol.js').LeaveReason} LeaveReason */
 /** @typedef {import('./protocol.js').PauseReason} PauseReason */
+/** @typedef {import('./protocol.js').Right} Right */
 /** @typedef {import('./protocol.js').Source} Source */
 /** @typedef {import('./room.js').ConnectOptions} ConnectOptions */

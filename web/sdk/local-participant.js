@@ -36,7 +36,7 @@ async function captureTrack(source, constraints) {
 /** This client's member. Its sources can be enabled before `Room.connect`, for a preview. */
 export class LocalParticipant extends Participant {
   /**
-   * What the token permits; everything until the room is connected.
+   * What the member may do now; everything but `host` until the room is connected.
    * @type {Rights}
    */
   rights = { publish: true, subscribe: true, data: true };
@@ -117,6 +117,8 @@ export class LocalParticipant extends Participant {
     if (this.#isClosed)
       throw new SteadycallError('disconnected', `the ${source} cannot start after the room has ended`);
     if (!this.rights.publish) throw new SteadycallError('forbidden', 'the token lacks the right to publish');
+    if (this.blockedSources.includes(source))
+      throw new SteadycallError('forbidden', `a host has blocked the ${source}`);
     if (!this.#requests.has(source)) this.#handleRequest(source);
     const request = Symbol(source);
     this.#requests.set(source, request);

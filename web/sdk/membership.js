@@ -18,6 +18,7 @@ const CAPABILITIES = { acceptsFragments: true, acceptsBeacon: true, acceptsFallb
  * @property {() => {sessionId: number, mediaSilent: boolean}} getSessionState
  * @property {(joined: Joined) => void} handleJoined
  * @property {(change: RosterChange) => void} handleRosterChange A change of another member.
+ * @property {(change: RosterChange) => void} [handleOwnUpdate] Precedes its handleServerUpdate.
  * @property {(mutedSources: Source[]) => void} handleServerUpdate An administrator has turned these sources off.
  * @property {(data: Data) => void} handleData
  * @property {(message: ServerMessage) => void} handleMessage Receives every message.
@@ -218,13 +219,15 @@ export class Membership {
   }
 
   /** @param {RosterChange} change */
-  #handleOwnChange({ version, kind, member, reason = 'requested' }) {
+  #handleOwnChange(change) {
+    const { version, kind, member, reason = 'requested' } = change;
     if (kind === 'leave') {
       this.signalling.acknowledgeLeave(version);
       this.#endWithLeave(reason);
     } else {
       this.#committedPublishing = member.publishing;
       this.#unappliedVersion = version;
+      this.#handler.handleOwnUpdate?.(change);
     }
   }
 

@@ -1,5 +1,6 @@
-/** @import { Member, Publishing, VideoSource } from './protocol.js' */
+/** @import { Attributes, Member, Publishing, Rights, Source, VideoSource } from './protocol.js' */
 /** @import { RemoteVideoTrack } from './track.js' */
+import { listSources } from './protocol.js';
 
 /** A member of the room. */
 export class Participant {
@@ -15,6 +16,22 @@ export class Participant {
    * @type {Publishing}
    */
   publishing = { microphone: false, camera: false, screen: false };
+
+  /** Whether the member is in the waiting room. */
+  isWaiting = false;
+  /**
+   * The sources that a host keeps off.
+   * @type {Source[]}
+   */
+  blockedSources = [];
+  /** 0 while the hand is down. An earlier hand has a lower number. */
+  handVersion = 0;
+  /** @type {Attributes} */
+  attributes = {};
+
+  get isHandRaised() {
+    return this.handVersion > 0;
+  }
 
   get isMicrophoneEnabled() {
     return this.publishing.microphone;
@@ -32,10 +49,14 @@ export class Participant {
    * @internal
    * @param {Member} member
    */
-  setMember({ id, identity, name }) {
+  setMember({ id, identity, name, waiting = false, blockedSources, handVersion = 0, attributes = {} }) {
     this.id = id;
     this.identity = identity;
     this.name = name?.trim() ? name : identity;
+    this.isWaiting = waiting;
+    this.blockedSources = listSources(blockedSources);
+    this.handVersion = handVersion;
+    this.attributes = attributes;
   }
 
   /**
@@ -54,4 +75,17 @@ export class RemoteParticipant extends Participant {
    * @type {Map<VideoSource, RemoteVideoTrack>}
    */
   videoTracks = new Map();
+  /** @type {Rights} */
+  rights = { publish: true, subscribe: true, data: true, host: false };
+
+  /**
+   * @internal
+   * @override
+   * @param {Member} member
+   */
+  setMember(member) {
+    super.setMember(member);
+    const { host = false, missingRights: missing } = member;
+    this.rights = { publish: !missing?.publish, subscribe: !missing?.subscribe, data: !missing?.data, host };
+  }
 }

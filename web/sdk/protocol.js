@@ -9,6 +9,11 @@ export const MAX_TOPIC_BYTES = 128;
 export const MAX_RECIPIENT_COUNT = 1000;
 export const MAX_PENDING_COMMANDS = 20;
 export const COMMAND_TIMEOUT_MS = 30_000;
+export const MAX_ROOM_ATTRIBUTE_BYTES = 2048;
+export const MAX_REACTION_BYTES = 40;
+export const MAX_REACTION_BURST = 10;
+export const REACTION_INTERVAL_MS = 200;
+export const RIGHTS = /** @type {Right[]} */ (['publish', 'subscribe', 'data', 'host']);
 
 /** The m-line index of each uplink. */
 export const UPLINK_INDEXES = { microphone: 0, camera: 1, screen: 2 };
@@ -27,12 +32,25 @@ export const BEACON_STREAM_ID = 'beacon';
 /** @typedef {Record<Source, boolean>} Publishing */
 /** @typedef {Record<'videoMs' | 'stalledMs' | 'audioMs' | 'concealedMs' | 'cpuLimitedMs', number>} Playback */
 /** @typedef {{publish: boolean, subscribe: boolean, data: boolean, host?: boolean}} Rights */
-/** @typedef {'mute' | 'mute-all' | 'remove' | 'end'} CommandAction */
-/** @typedef {{sequence: number, action: CommandAction, identity?: string, sources?: Partial<Publishing>}} Command */
-/** @typedef {{sequence: number, enforced: boolean, pending?: string[], error?: ServerError}} CommandResult */
-/** @typedef {{id: number, identity: string, name?: string, publishing: Publishing}} Member */
+/** @typedef {keyof Rights} Right */
+/** @typedef {Record<string, string>} Attributes */
+/**
+ * @typedef {'mute' | 'mute-all' | 'remove' | 'end' | 'invite' | 'block' | 'unblock' | 'block-all' | 'unblock-all'
+ *   | 'promote' | 'demote' | 'admit' | 'admit-all' | 'raise-hand' | 'lower-hand' | 'lower-all-hands' | 'set-attributes'
+ *   | 'set-room-attributes' | 'lock' | 'unlock' | 'enable-waiting-room' | 'disable-waiting-room'} CommandAction
+ */
+/**
+ * @typedef {{sequence: number, action: CommandAction, identity?: string, sources?: Partial<Publishing>,
+ *   rights?: Partial<Rights>, attributes?: Attributes}} Command
+ */
+/** @typedef {{sequence: number, enforced: boolean, pending?: string[], token?: string, error?: ServerError}} CommandResult */
+/**
+ * @typedef {{id: number, identity: string, name?: string, publishing: Publishing, host?: boolean, missingRights?: Rights,
+ *   waiting?: boolean, blockedSources?: Publishing, handVersion?: number, attributes?: Attributes}} Member
+ */
+/** @typedef {{locked?: boolean, waitingRoom?: boolean, blockedSources?: Publishing, attributes?: Attributes}} StoredRoomState */
 /** @typedef {'requested' | 'timeout' | 'replaced' | 'removed' | 'room-ended' | 'roster-lost'} LeaveReason */
-/** @typedef {{version: number, kind: 'join' | 'update' | 'leave', member: Member, reason?: LeaveReason}} RosterChange */
+/** @typedef {{version: number, kind: 'join' | 'update' | 'leave', member: Member, reason?: LeaveReason, room?: StoredRoomState}} RosterChange */
 /** @typedef {'downlink' | 'sender' | 'no-slot' | 'codec' | 'overload'} PauseReason */
 /** @typedef {{memberId: number, source: VideoSource, height: number}} Tile */
 /** @typedef {{memberId: number, source: VideoSource, slot: number, fallbackSlot?: number, paused?: PauseReason}} TileState */
@@ -53,7 +71,7 @@ export const BEACON_STREAM_ID = 'beacon';
 
 /**
  * @typedef {'bad-request' | 'too-large' | 'rate-limited' | 'invalid-token' | 'token-expired' | 'forbidden'
- *   | 'no-capacity' | 'unavailable' | 'left' | 'stale-attempt'} ServerErrorCode
+ *   | 'no-capacity' | 'unavailable' | 'left' | 'stale-attempt' | 'not-found' | 'room-locked'} ServerErrorCode
  */
 
 /**
@@ -73,6 +91,7 @@ export const BEACON_STREAM_ID = 'beacon';
  * @property {Rights} rights
  * @property {string} resumeToken
  * @property {Member[]} [members]
+ * @property {StoredRoomState} [roomState] It applies when `members` does.
  * @property {number} rosterVersion
  * @property {string} [generation] Changes when the cluster's store loses data or is restored.
  * @property {boolean} [reset] The room has lost changes that the client has seen.
@@ -98,6 +117,7 @@ export const BEACON_STREAM_ID = 'beacon';
  * @property {Data} [data]
  * @property {{index: number}} [dataGap]
  * @property {CommandResult} [commandResult]
+ * @property {{counts: {kind: string, count: number, from?: number[]}[]}} [reactions]
  * @property {{text: string, last?: boolean}} [fragment]
  * @property {Heartbeat} [heartbeat]
  * @property {ServerError} [error]
@@ -115,6 +135,7 @@ export const BEACON_STREAM_ID = 'beacon';
  * @property {{tiles: Tile[], acceptsFallback?: boolean, acceptsParity?: boolean}} [subscribe]
  * @property {Data} [data]
  * @property {Command} [command]
+ * @property {{kind: string}} [reaction]
  * @property {{rosterVersion: number}} [sync]
  * @property {{rosterVersion: number, confirmed?: boolean, left?: boolean}} [applied]
  * @property {{token?: string, requestId?: string}} [leave]
@@ -122,6 +143,9 @@ export const BEACON_STREAM_ID = 'beacon';
  */
 
 /** @typedef {(message: ClientMessage) => void} SendMessage */
+
+/** @param {Partial<Publishing>} [sources] */
+export const listSources = (sources) => SOURCES.filter((source) => sources?.[source]);
 
 const BYTES_PER_RATE_UNIT = 2048;
 

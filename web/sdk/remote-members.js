@@ -11,6 +11,8 @@ import { RemoteVideoTrack } from './track.js';
 export class RemoteMembers {
   /** @type {Map<number, RemoteParticipant>} */
   participants = new Map();
+  /** @type {Map<number, RemoteParticipant>} */
+  waitingParticipants = new Map();
   slotRouter = new SlotRouter((error) => this.#events.emit('error', error));
   subscriber;
   stallMeter = new StallMeter();
@@ -42,7 +44,7 @@ export class RemoteMembers {
   replaceMembers(members) {
     // After a reset of the roster, an ID may name someone else.
     const identities = new Map(members.map(({ id, identity }) => [id, identity]));
-    for (const [memberId, { identity }] of this.participants) {
+    for (const [memberId, { identity }] of [...this.participants, ...this.waitingParticipants]) {
       if (identities.get(memberId) !== identity) this.removeMember(memberId, 'timeout');
     }
     for (const member of members) this.putMember(member);
@@ -50,6 +52,8 @@ export class RemoteMembers {
 
   /** @param {Member} member A member who joined or changed. */
   putMember(member) {
+    if (member.waiting) return this.#putWaitingMember(member);
+    this.#removeWaitingMember(member.id);
     const isNew = !this.participants.has(member.id);
     const participant = this.participants.get(member.id) ?? new RemoteParticipant();
     this.participants.set(member.id, participant);
@@ -60,11 +64,27 @@ export class RemoteMembers {
     if (!isNew) this.#events.emit('participantUpdated', participant);
   }
 
+  /** @param {Member} member */
+  #putWaitingMember(member) {
+    // After a reset of the roster, an admission may be lost.
+    if (this.participants.has(member.id)) this.removeMember(member.id, 'timeout');
+    const participant = this.waitingParticipants.get(member.id) ?? new RemoteParticipant();
+    participant.setMember(member);
+    this.waitingParticipants.set(member.id, participant);
+    this.#events.emit('waitingParticipantsChanged');
+  }
+
+  /** @param {number} memberId */
+  #removeWaitingMember(memberId) {
+    if (this.waitingParticipants.delete(memberId)) this.#events.emit('waitingParticipantsChanged');
+  }
+
   /**
    * @param {number} memberId
    * @param {LeaveReason} reason
    */
   removeMember(memberId, reason) {
+    this.#removeWaitingMember(memberId);
     const participant = this.participants.get(memberId);
     if (!participant) return;
     this.#unpublishTracks(participant);
@@ -108,6 +128,7 @@ export class RemoteMembers {
   close() {
     for (const participant of this.participants.values()) this.#unpublishTracks(participant);
     this.participants.clear();
+    this.waitingParticipants.clear();
     this.#tiles = [];
     this.stallMeter.setTracks([]);
     this.subscriber.close();

@@ -1,21 +1,21 @@
 /** @import { VideoCodec } from './encodings.js' */
-/** @import { ConnectionQuality, ConnectionState, DisconnectReason, RoomEvents, RosterStatus } from './events.js' */
+/** @import { ConnectionQuality, ConnectionState, DisconnectReason, RoomState, RosterStatus } from './events.js' */
 /** @import { Participant, RemoteParticipant } from './participant.js' */
 /** @import { PathSample } from './path-monitor.js' */
-/** @import { ClientMessage, Command, Joined, RosterChange, SendMessage, ServerMessage, Source } from './protocol.js' */
+/** @import { ClientMessage, Joined, Member, RosterChange, SendMessage, ServerMessage, Source, StoredRoomState } from './protocol.js' */
 import { AudioPlayer } from './audio.js';
-import { encodeSources, getIdentity } from './commands.js';
 import { getRecipientIds } from './data.js';
-import { Emitter } from './emitter.js';
 import { SteadycallError } from './errors.js';
 import { LocalParticipant } from './local-participant.js';
 import { MediaSupervisor } from './media.js';
 import { Membership } from './membership.js';
 import { PlaybackReporter } from './playback-reporter.js';
-import { SOURCES } from './protocol.js';
+import { listSources, SOURCES } from './protocol.js';
 import { rateConnection } from './quality.js';
 import { SilenceTimer } from './silence-timer.js';
 import { RemoteMembers } from './remote-members.js';
+import { ReactionLimiter } from './reactions.js';
+import { RoomCommands } from './room-commands.js';
 import { getCaptureHeight } from './senders.js';
 import { readStats } from './stats.js';
 import { checkWebRtcSupport } from './support.js';
@@ -40,10 +40,15 @@ const FIRST_PACKET_TIMEOUT_MS = 5000;
  */
 
 /**
- * One stay in a room. After `disconnected`, create a new Room.
- * @extends {Emitter<RoomEvents>}
+ * @param {StoredRoomState} [stored]
+ * @returns {RoomState}
  */
-export class Room extends Emitter {
+function decodeRoomState({ locked = false, waitingRoom = false, blockedSources, attributes = {} } = {}) {
+  return { isLocked: locked, hasWaitingRoom: waitingRoom, blockedSources: listSources(blockedSources), attributes };
+}
+
+/** One stay in a room. After `disconnected`, create a new Room. */
+export class Room extends RoomCommands {
   /** The room's name, from the token. */
   name = '';
   /** @type {ConnectionState} */
@@ -52,6 +57,8 @@ export class Room extends Emitter {
   connectionQuality = 'good';
   /** @type {RosterStatus} */
   rosterStatus = { isMembershipConfirmed: true, isStoreAvailable: true, pendingSources: [] };
+  /** What hosts and the server API have set. */
+  roomState = decodeRoomState();
   localParticipant = new LocalParticipant(
     (source) => this.#handleLocalChange(source),
     (source) => this.#membership?.recordSourceRequest(source),
@@ -95,6 +102,7 @@ export class Room extends Emitter {
   });
   #playback = new PlaybackReporter(this.#send, () => this.getStats(), this.#members.stallMeter);
   #link = { roundTripMs: 0, downlinkBitrate: 0, hasPausedVideo: false, isSilent: false };
+  #reactionLimiter = new ReactionLimiter();
   #silenceTimer = new SilenceTimer();
   /** The server's latest list, which is not ordered with the roster. */
   #speakers = { activeIds: /** @type {number[]} */ ([]), dominantId: 0 };
@@ -108,6 +116,18 @@ export class Room extends Emitter {
   #isUnsupported = false;
   /** @param {Event} event */
   #handlePageTransition = ({ type }) => this.#membership?.setUnloading(type === 'pagehide');
+
+  constructor() {
+    super((command) => this.#getMembership().commands.sendCommand(command));
+  }
+
+  /**
+   * The members in the waiting room by ID. They are not among `remoteParticipants`.
+   * @returns {ReadonlyMap<number, RemoteParticipant>}
+   */
+  get waitingParticipants() {
+    return this.#members.waitingParticipants;
+  }
 
   /**
    * The other members by ID, in the order in which they joined.
@@ -154,6 +174,10 @@ export class Room extends Emitter {
         getSessionState: () => this.#media.sessionState,
         handleJoined: (joined) => this.#handleJoined(joined),
         handleRosterChange: (change) => this.#handleRosterChange(change),
+        handleOwnUpdate: ({ member, room }) => {
+          this.#updateLocalParticipant(member);
+          if (room) this.#setRoomState(room);
+        },
         handleServerUpdate: (mutedSources) => this.#handleServerUpdate(mutedSources),
         handleData: (data) => {
           const { text, topic = '', reliable = true } = data;
@@ -221,8 +245,7 @@ export class Room extends Emitter {
    * @param {{topic?: string, to?: Participant[], reliable?: boolean}} [options] Without `to`, every other member receives it.
    */
   async sendData(text, { topic, to, reliable = true } = {}) {
-    if (!this.#membership || this.#membership.isLeaving || this.#hasEnded)
-      throw new SteadycallError('disconnected', 'the room is not connected');
+    const { data } = this.#getMembership();
     if (!this.localParticipant.rights.data)
       throw new SteadycallError('forbidden', 'the token lacks the right to send data');
     const recipientIds = to === undefined || to === null ? undefined : getRecipientIds(to);
@@ -230,46 +253,25 @@ export class Room extends Emitter {
       throw new SteadycallError('bad-request', `reliable is of type ${typeof reliable}, expected a boolean`);
     if (recipientIds?.length === 0) return;
     const content = { text, topic, to: recipientIds };
-    if (reliable) await this.#membership.data.sendData(content);
-    else this.#membership.data.sendUnreliable(content);
+    if (reliable) await data.sendData(content);
+    else data.sendUnreliable(content);
   }
 
   /**
-   * Turns off sources of a participant, who may turn them on again. Like the other methods that need the host right,
-   * it resolves once the change is stored, and tells whether it is proven to be enforced.
-   * @param {Participant} participant
-   * @param {Source[]} [sources]
+   * Sends everyone a reaction at most once, such as an emoji of up to 40 bytes. It needs the data right.
+   * @param {string} kind
    */
-  async muteParticipant(participant, sources = ['microphone']) {
-    return this.#sendCommand({ action: 'mute', identity: getIdentity(participant), sources: encodeSources(sources) });
+  sendReaction(kind) {
+    const membership = this.#getMembership();
+    if (!this.localParticipant.rights.data) throw new SteadycallError('forbidden', 'a reaction needs the data right');
+    this.#reactionLimiter.chargeReaction(kind);
+    membership.send({ reaction: { kind } });
   }
 
-  /**
-   * Turns off sources of every other participant. It needs the host right.
-   * @param {Source[]} [sources]
-   */
-  async muteAll(sources = ['microphone']) {
-    return this.#sendCommand({ action: 'mute-all', sources: encodeSources(sources) });
-  }
-
-  /**
-   * Removes a participant, who needs a new token to join again. It needs the host right.
-   * @param {Participant} participant
-   */
-  async removeParticipant(participant) {
-    return this.#sendCommand({ action: 'remove', identity: getIdentity(participant) });
-  }
-
-  /** Removes every participant, the local one too, and resolves once that is stored. It needs the host right. */
-  async endRoom() {
-    await this.#sendCommand({ action: 'end' });
-  }
-
-  /** @param {Omit<Command, 'sequence'>} command */
-  #sendCommand(command) {
+  #getMembership() {
     if (!this.#membership || this.#membership.isLeaving || this.#hasEnded)
       throw new SteadycallError('disconnected', 'the room is not connected');
-    return this.#membership.commands.sendCommand(command);
+    return this.#membership;
   }
 
   /**
@@ -295,14 +297,17 @@ export class Room extends Emitter {
   }
 
   /** @param {Joined} joined */
-  #handleJoined({ room, rights, members, memberId }) {
+  #handleJoined({ room, rights, members, memberId, roomState }) {
     const local = this.localParticipant;
     this.name = room;
+    const hasNewRights = JSON.stringify(rights) !== JSON.stringify(local.rights);
     local.rights = rights;
     if (!rights.publish) local.disableSources(SOURCES);
     const ownMember = members?.find(({ id }) => id === memberId);
     if (ownMember) local.setMember(ownMember);
     if (members) this.#members.replaceMembers(members.filter((member) => member !== ownMember));
+    if (members) this.#setRoomState(roomState);
+    if (ownMember || hasNewRights) this.emit('localParticipantUpdated', local);
     this.#media.provideSlots();
     this.#members.subscriber.sendSubscription();
     this.#updateSpeakers();
@@ -316,9 +321,32 @@ export class Room extends Emitter {
     this.#finishReconnecting();
   }
 
+  /** @param {Member} member */
+  #updateLocalParticipant(member) {
+    this.localParticipant.setMember(member);
+    // A source that is on is reported as muted. This cancels a capture that is still starting.
+    const { blockedSources, tracks } = this.localParticipant;
+    this.localParticipant.disableSources(blockedSources.filter((source) => !tracks.has(source)));
+    this.emit('localParticipantUpdated', this.localParticipant);
+  }
+
+  /** @param {StoredRoomState} [stored] */
+  #setRoomState(stored) {
+    const state = decodeRoomState(stored);
+    if (JSON.stringify(state) === JSON.stringify(this.roomState)) return;
+    this.roomState = state;
+    this.emit('roomStateChanged', state);
+  }
+
+  /** @param {number} id */
+  #findParticipant(id) {
+    return id === this.localParticipant.id ? this.localParticipant : this.remoteParticipants.get(id);
+  }
+
   /** @param {RosterChange} change */
-  #handleRosterChange({ kind, member, reason }) {
+  #handleRosterChange({ kind, member, reason, room }) {
     if (this.#hasEnded) return;
+    if (room) return this.#setRoomState(room);
     if (kind === 'leave') this.#members.removeMember(member.id, reason ?? 'requested');
     else this.#members.putMember(member);
     this.#media.provideSlots();
@@ -340,7 +368,7 @@ export class Room extends Emitter {
 
   /** @param {ServerMessage} message */
   #handleMessage(message) {
-    const { slots, speakers, dataGap, error } = message;
+    const { slots, speakers, reactions, dataGap, error } = message;
     this.#handleMediaMessage(message);
     if (slots) {
       const tiles = slots.tiles ?? [];
@@ -352,6 +380,14 @@ export class Room extends Emitter {
     if (speakers) {
       this.#speakers = { activeIds: speakers.active ?? [], dominantId: speakers.dominant };
       this.#updateSpeakers();
+    }
+    if (reactions) {
+      const decoded = reactions.counts.map(({ kind, count, from = [] }) => ({
+        kind,
+        count,
+        participants: from.flatMap((id) => this.#findParticipant(id) ?? []),
+      }));
+      this.emit('reactionsReceived', decoded);
     }
     if (dataGap) this.emit('dataLost');
     if (error) this.emit('error', new SteadycallError(error.code, error.message));
@@ -371,12 +407,9 @@ export class Room extends Emitter {
 
   /** Reports the listed speakers who are in the roster. Nobody is speaking while no media arrives. */
   #updateSpeakers() {
-    /** @param {number} id */
-    const findParticipant = (id) =>
-      id === this.localParticipant.id ? this.localParticipant : this.remoteParticipants.get(id);
     const { activeIds, dominantId } = this.#speakers;
-    const active = this.#link.isSilent ? [] : activeIds.flatMap((id) => findParticipant(id) ?? []);
-    const dominant = dominantId ? findParticipant(dominantId) : undefined;
+    const active = this.#link.isSilent ? [] : activeIds.flatMap((id) => this.#findParticipant(id) ?? []);
+    const dominant = dominantId ? this.#findParticipant(dominantId) : undefined;
     const isUnchanged =
       dominant === this.dominantSpeaker &&
       active.length === this.activeSpeakers.length &&

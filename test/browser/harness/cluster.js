@@ -118,10 +118,15 @@ export class Cluster {
    * Calls the server API.
    * @param {string} operation
    * @param {Record<string, string>} parameters
+   * @param {string} [body]
    */
-  async postOperation(operation, parameters) {
+  async postOperation(operation, parameters, body) {
     const url = `${this.gatewayUrls[0]}/v1/admin/${operation}?${new URLSearchParams(parameters)}`;
-    const response = await fetch(url, { method: 'POST', headers: { Authorization: `Bearer ${this.adminToken}` } });
+    const response = await fetch(url, {
+      method: 'POST',
+      body,
+      headers: { Authorization: `Bearer ${this.adminToken}` },
+    });
     if (!response.ok) throw new Error(`${operation} failed with status ${response.status}: ${await response.text()}`);
   }
 
