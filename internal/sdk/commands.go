@@ -8,12 +8,14 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-// pendingCommand is repeated after each confirmed Joined, until its result or its timeout.
+// pendingCommand is repeated after each confirmed Joined and each ErrorUnavailable, until its result or its timeout.
 type pendingCommand struct {
 	command protocol.Command
 	done    func(protocol.CommandResult, error)
 	timer   *eventloop.Timer
 	isSent  bool
+	// isUncertain means that a transmission may have taken effect, so the rate limit's refusal of another is no result.
+	isUncertain bool
 }
 
 // SendCommand numbers and sends command, and calls done exactly once. Its error is ErrClosed or a *protocol.Error.
@@ -32,7 +34,7 @@ func (c *Client) SendCommand(command protocol.Command, done func(protocol.Comman
 		r.commandSequence++
 		timer := c.loop.RunAfter(protocol.CommandTimeout, func() {
 			message := fmt.Sprintf("the command had no result within %s; it may have taken effect", protocol.CommandTimeout)
-			c.handleCommandResult(&protocol.CommandResult{
+			c.finishCommand(&protocol.CommandResult{
 				Sequence: command.Sequence, Error: &protocol.Error{Code: protocol.ErrorUnavailable, Message: message},
 			})
 		})
@@ -54,9 +56,29 @@ func (c *Client) takeUnsentCommand() *protocol.ClientMessage {
 	return nil
 }
 
+func (r *requests) findCommand(sequence uint32) (index int) {
+	return slices.IndexFunc(r.pendingCommands, func(p *pendingCommand) bool { return p.command.Sequence == sequence })
+}
+
 func (c *Client) handleCommandResult(result *protocol.CommandResult) {
+	if index := c.requests.findCommand(result.Sequence); index >= 0 && result.Error != nil {
+		pending := c.requests.pendingCommands[index]
+		if code := result.Error.Code; code == protocol.ErrorUnavailable || code == protocol.ErrorRateLimited && pending.isUncertain {
+			pending.isUncertain = true
+			c.loop.RunAfter(protocol.CommandRetryDelay, func() {
+				if pending.isSent = false; !c.isClosed {
+					c.flushRequests()
+				}
+			})
+			return
+		}
+	}
+	c.finishCommand(result)
+}
+
+func (c *Client) finishCommand(result *protocol.CommandResult) {
 	r := &c.requests
-	index := slices.IndexFunc(r.pendingCommands, func(p *pendingCommand) bool { return p.command.Sequence == result.Sequence })
+	index := r.findCommand(result.Sequence)
 	if index < 0 {
 		return
 	}

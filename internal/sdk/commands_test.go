@@ -79,3 +79,16 @@ func TestLossOfTheDataRightDiscardsPendingMessages(t *testing.T) {
 	f.client.Leave()
 	expectEqual(t, "leaves", 1, len(getSent(f, func(message *protocol.ClientMessage) *protocol.Leave { return message.Leave })))
 }
+
+func TestCommandWithAnUnknownOutcomeIsRepeated(t *testing.T) {
+	f := newJoinedFixture(t)
+	resultCount := 0
+	f.client.SendCommand(removeCommand, func(protocol.CommandResult, error) { resultCount++ })
+	for _, code := range []protocol.ErrorCode{protocol.ErrorUnavailable, protocol.ErrorRateLimited, protocol.ErrorForbidden} {
+		expectEqual(t, "results before "+string(code), 0, resultCount)
+		f.receive(protocol.ServerMessage{CommandResult: &protocol.CommandResult{Sequence: 1, Error: &protocol.Error{Code: code}}})
+		f.loop.RunFor(protocol.CommandRetryDelay)
+	}
+	expectEqual(t, "transmissions", 3, countSentCommands(f))
+	expectEqual(t, "results", 1, resultCount)
+}

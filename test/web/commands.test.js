@@ -1,8 +1,14 @@
 /** @import { ClientMessage } from '../../web/sdk/protocol.js' */
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { CommandSender } from '../../web/sdk/commands.js';
-import { COMMAND_TIMEOUT_MS, MAX_PENDING_COMMANDS } from '../../web/sdk/protocol.js';
+import { CommandSender, encodeAttributes } from '../../web/sdk/commands.js';
+import {
+  COMMAND_RETRY_DELAY_MS,
+  COMMAND_TIMEOUT_MS,
+  MAX_PENDING_COMMANDS,
+  MAX_REACTION_BURST,
+} from '../../web/sdk/protocol.js';
+import { ReactionLimiter } from '../../web/sdk/reactions.js';
 
 test('a command waits for a confirmed Joined, and is repeated until its result', async () => {
   /** @type {ClientMessage[]} */
@@ -37,4 +43,30 @@ test("only the sender's own leave at the room's end confirms an end", async () =
   sender.close('room-ended');
   await assert.rejects(removal, { code: 'disconnected' });
   await end;
+});
+
+test('an unlock is held until the lock before it has a known outcome', async (context) => {
+  context.mock.timers.enable({ apis: ['setTimeout'] });
+  /** @type {(string | undefined)[]} */
+  const actions = [];
+  const sender = new CommandSender(({ command }) => actions.push(command?.action));
+  sender.handleJoined(true);
+  const results = [sender.sendCommand({ action: 'lock' }), sender.sendCommand({ action: 'unlock' })];
+  for (const code of /** @type {const} */ (['unavailable', 'rate-limited'])) {
+    sender.handleResult({ sequence: 1, enforced: false, error: { code, message: '' } });
+    context.mock.timers.tick(COMMAND_RETRY_DELAY_MS);
+  }
+  assert.deepEqual(actions, ['lock', 'lock', 'lock']);
+  for (const sequence of [1, 2]) sender.handleResult({ sequence, enforced: true });
+  assert.deepEqual(actions.slice(3), ['unlock']);
+  await Promise.all(results);
+});
+
+test('attributes and reactions beyond their limits are refused before they are sent', () => {
+  assert.throws(() => encodeAttributes(/** @type {any} */ ({ count: 1 })), { code: 'bad-request' });
+  assert.throws(() => encodeAttributes({ text: 'x'.repeat(100_000) }), { code: 'too-large' });
+  const limiter = new ReactionLimiter();
+  assert.throws(() => limiter.chargeReaction('x'.repeat(41)), { code: 'too-large' });
+  const sendBursts = () => Array.from({ length: 100 * MAX_REACTION_BURST }, () => limiter.chargeReaction('👍'));
+  assert.throws(sendBursts, { code: 'rate-limited' });
 });

@@ -3,7 +3,14 @@
 /** @import { Command, CommandResult, Right, SendMessage, Source } from './protocol.js' */
 import { checkLimit, checkText, countBytes } from './data.js';
 import { SteadycallError } from './errors.js';
-import { COMMAND_TIMEOUT_MS, MAX_PENDING_COMMANDS, MAX_ROOM_ATTRIBUTE_BYTES, RIGHTS, SOURCES } from './protocol.js';
+import {
+  COMMAND_RETRY_DELAY_MS,
+  COMMAND_TIMEOUT_MS,
+  MAX_PENDING_COMMANDS,
+  MAX_ROOM_ATTRIBUTE_BYTES,
+  RIGHTS,
+  SOURCES,
+} from './protocol.js';
 
 /**
  * The state of a stored command.
@@ -13,6 +20,14 @@ import { COMMAND_TIMEOUT_MS, MAX_PENDING_COMMANDS, MAX_ROOM_ATTRIBUTE_BYTES, RIG
  */
 
 /** @typedef {Enforcement & {token?: string}} CommandReply */
+
+/**
+ * @typedef {object} PendingCommand
+ * @property {Command} command
+ * @property {boolean} isSent
+ * @property {boolean} [isUncertain] A transmission may have taken effect, so a rate limit's refusal of another is no result.
+ * @property {(result: CommandReply | SteadycallError) => void} handleResult
+ */
 
 /** No other action undoes these, so their order does not matter. */
 const UNORDERED_ACTIONS = ['mute', 'mute-all', 'remove', 'end', 'invite'];
@@ -67,12 +82,12 @@ export function getIdentity(participant) {
   throw new SteadycallError('bad-request', 'participant is not a Participant of the room');
 }
 
-/** A member's commands. Each is repeated after every confirmed Joined, until its result or its timeout. */
+/** A member's commands. Each is repeated after every confirmed Joined and `unavailable`, until its result or its timeout. */
 export class CommandSender {
   #send;
   #sequence = 0;
   #isConfirmed = false;
-  /** @type {Map<number, {command: Command, isSent: boolean, handleResult: (result: CommandReply | SteadycallError) => void}>} */
+  /** @type {Map<number, PendingCommand>} */
   #pending = new Map();
 
   /** @param {SendMessage} send */
@@ -125,10 +140,16 @@ export class CommandSender {
 
   /** @param {CommandResult} result */
   handleResult({ sequence, enforced, pending = [], token, error }) {
-    const result = error
-      ? new SteadycallError(error.code, error.message)
-      : { enforced, pending, ...(token && { token }) };
-    this.#pending.get(sequence)?.handleResult(result);
+    const entry = this.#pending.get(sequence);
+    if (!entry) return;
+    if (!error) return entry.handleResult({ enforced, pending, ...(token && { token }) });
+    if (error.code !== 'unavailable' && !(error.code === 'rate-limited' && entry.isUncertain))
+      return entry.handleResult(new SteadycallError(error.code, error.message));
+    entry.isUncertain = true;
+    setTimeout(() => {
+      entry.isSent = false;
+      this.#sendDueCommands();
+    }, COMMAND_RETRY_DELAY_MS);
   }
 
   /** @param {DisconnectReason} [reason] The sender's own leave confirms an end, since it is the last. */

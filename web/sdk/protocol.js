@@ -9,6 +9,7 @@ export const MAX_TOPIC_BYTES = 128;
 export const MAX_RECIPIENT_COUNT = 1000;
 export const MAX_PENDING_COMMANDS = 20;
 export const COMMAND_TIMEOUT_MS = 30_000;
+export const COMMAND_RETRY_DELAY_MS = 500;
 export const MAX_ROOM_ATTRIBUTE_BYTES = 2048;
 export const MAX_REACTION_BYTES = 40;
 export const MAX_REACTION_BURST = 10;

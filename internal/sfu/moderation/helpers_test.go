@@ -79,6 +79,10 @@ func (m *meeting) runCommand(sender *client, sent command) (result protocol.Comm
 	sequence := sender.SendCommand(sent)
 	m.WaitUntil(15*time.Second, "the command has a result", func() (hasResult bool) {
 		result, hasResult = sender.CommandResults[sequence]
+		if hasResult && result.Error != nil && result.Error.Code == protocol.ErrorUnavailable {
+			sender.RepeatCommand(sequence, sent)
+			return false
+		}
 		return hasResult
 	})
 	return result

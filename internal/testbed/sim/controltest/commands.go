@@ -14,6 +14,13 @@ func (c *Client) SendCommand(command protocol.Command) (sequence uint32) {
 	return command.Sequence
 }
 
+// RepeatCommand forgets the result of the command with sequence, and sends it again.
+func (c *Client) RepeatCommand(sequence uint32, command protocol.Command) {
+	delete(c.CommandResults, sequence)
+	command.Sequence = sequence
+	c.sendRequest(protocol.ClientMessage{Command: &command})
+}
+
 func (c *Client) handleCommandResult(result protocol.CommandResult) {
 	index := slices.IndexFunc(c.pending, func(m protocol.ClientMessage) bool {
 		return m.Command != nil && m.Command.Sequence == result.Sequence
