@@ -32,3 +32,6 @@ The round trip overlaps the client's own. A hung standby delays such a sender by
 **A miss of the first fix.** It passed seed 1006. `-seed 1007 -faults wipe-store-kill-owner,kill-gateway -rounds 8` passed too, but counted 10 gaps within the checker's 3 s, with nothing missing.
 A sender had resumed, and its removal committed before the log's last page arrived, so its position was deleted with it. The set of unverified senders now keeps such a member
 (`TestSenderThatIsRemovedDuringTheLoadOfTheLogCausesNoGap`). So read the report's count of gaps, and not only its violations.
+
+**A second miss.** With that fix, seed 1007 had no gap, but seed 1006 **failed with 2 violations**. After the restore, an absent sender was removed by an `end`, and the gap also went to two members that had joined since.
+A loss record now exempts those who joined after the loss of the store (`LastAffectedID`). The black box has not run since that change.

@@ -104,9 +104,13 @@ func TestLostMessageOfASenderThatHasReturnedIsReported(t *testing.T) {
 	closeConnection(c, sender)
 	loseStoreWithOwner(c)
 	receiver.IsOffline = false
-	waitForMemberCount(c, receiver, 1)
-	checkDataTexts(t, nil, receiver)
+	// The lost message precedes this join, although the gap follows it.
+	newcomer := startDataClient(c, c.Gateways[0])
+	waitForMemberCount(c, newcomer, 2)
+	later := sendNumberedData(c, receiver, "later ", 1, time.Second)
+	checkDataTexts(t, later, receiver, newcomer)
 	checkDataGapCount(t, 1, receiver)
+	checkDataGapCount(t, 0, newcomer)
 }
 
 func TestMessagesOfAReturningSenderWaitUntilTheStandbysKnowOfItsResume(t *testing.T) {

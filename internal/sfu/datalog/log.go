@@ -228,7 +228,8 @@ func (l *Log) FindNext(member protocol.MemberID, index uint64) Step {
 }
 
 func (s *Step) skipSummary(member protocol.MemberID, skipped *summary) {
-	if skipped.getLastReceivedIndex(member) > s.Index {
+	isExempt := skipped.LastAffectedID != 0 && member > skipped.LastAffectedID
+	if skipped.getLastReceivedIndex(member) > s.Index && !isExempt {
 		s.IsGap = true
 	}
 	if mark := skipped.Members[member]; mark.SentIndex > s.Index {

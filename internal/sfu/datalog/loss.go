@@ -16,9 +16,11 @@ func (l *Log) SetGeneration(id string) {
 	}
 }
 
-// AppendLoss accepts a gap for the members up to lastMemberID. It implies MarkVerified.
-func (l *Log) AppendLoss(lastMemberID protocol.MemberID) {
+// AppendLoss accepts a gap for the members up to lastAffectedID, which have joined before the loss of the store.
+// lastMemberID is as for Append. It implies MarkVerified.
+func (l *Log) AppendLoss(lastAffectedID, lastMemberID protocol.MemberID) {
 	loss := newLossRecord(l.nextIndex, lastMemberID)
+	loss.summary.LastAffectedID = lastAffectedID
 	l.nextIndex++
 	l.records, l.pendingBytes = append(l.records, loss), l.pendingBytes+loss.byteCount
 	l.MarkVerified()

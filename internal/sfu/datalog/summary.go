@@ -16,6 +16,8 @@ type summary struct {
 	// Broadcasts has the last message to everyone, and then the last one of any other sender.
 	Broadcasts [2]broadcastMark                 `json:"broadcasts"`
 	Members    map[protocol.MemberID]memberMark `json:"members,omitempty"`
+	// LastAffectedID, in a loss, exempts the later members unless it is 0. LastMemberID cannot, since it must never fall.
+	LastAffectedID protocol.MemberID `json:"lastAffected,omitzero"`
 }
 
 // broadcastMark has From 0 for messages of which nothing is known.

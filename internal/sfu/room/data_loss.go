@@ -147,7 +147,8 @@ func (a *attachment) refuseFormerMember(refusal *protocol.Error) {
 
 func (r *Room) appendLoss() {
 	r.logger.Warn("data messages may have been lost with the store and their owner")
-	r.data.log.AppendLoss(protocol.MemberID(r.rosterVersion))
+	lastAffectedID := max(r.findCommonMemberID(), protocol.MemberID(r.data.log.GetUnverifiedVersion()))
+	r.data.log.AppendLoss(lastAffectedID, protocol.MemberID(r.rosterVersion))
 	r.data.loss = lossEvidence{generationID: r.service.config.GetGeneration().ID, lossIndex: r.data.log.GetLastIndex()}
 	r.requestDataWrite()
 }
