@@ -17,6 +17,7 @@ import {
   raisePriorities,
   removeDependencyDescriptor,
   requestPassiveRole,
+  selectSections,
 } from './sdp.js';
 import { SectionFilter } from './section-filter.js';
 import { configureFallbackSender, configureSenders, requestKeyframe } from './senders.js';
@@ -234,6 +235,7 @@ export class MediaSession {
     if (isFirstOffer) this.#isPassive = offer.allowsPassive ?? false;
     const iceServers = getRelayServers(offer.sdp);
     if (iceServers.length > 0) this.connection.setConfiguration({ ...this.connection.getConfiguration(), iceServers });
+    if (isFirstOffer && this.#isPassive && this.#layout.fallbackSlotCount > 0) await this.#startTransport(offer);
     // The restart of a new owner carries the media, so it must not wait for a standby.
     const isRelayed = offer.epoch === this.#appliedEpoch && this.#getSelectedPair()?.local.type === 'relay';
     this.#answerSdp = await this.#negotiate(isRelayed ? this.#deferCandidates(offer) : offer.sdp);
@@ -257,6 +259,18 @@ export class MediaSession {
       this.#selectedLocalPort = local?.port;
     });
     this.updateSenders();
+  }
+
+  /**
+   * Answers only the first m-line, so that ICE and DTLS run while the browser applies the others.
+   * @param {Offer} offer
+   */
+  async #startTransport({ sdp, generation }) {
+    const { connection } = this;
+    await connection.setRemoteDescription({ type: 'offer', sdp: requestPassiveRole(selectSections(sdp, [0])) });
+    const answer = await connection.createAnswer();
+    this.#handler.handleAnswer({ sessionId: this.id, generation, sdp: answer.sdp ?? '' });
+    await connection.setLocalDescription(answer);
   }
 
   /**

@@ -1,6 +1,7 @@
 /** @import { PauseReason, Source, VideoSource } from './protocol.js' */
 import { releaseNaturalSize, retainNaturalSize } from './natural-size.js';
 import { clearPauseRequest, isPauseRequested, undoRemovalPauses } from './removal-pause.js';
+import { createPlaceholderTrack } from './video-frames.js';
 
 /**
  * The track that each element was last attached to.
@@ -63,6 +64,11 @@ export class Track {
    * @type {MediaStreamTrack | null}
    */
   #snapshot = null;
+  /**
+   * What `#stream` holds before its first track, so that the elements have their players by the first frame.
+   * @type {MediaStreamTrack | undefined}
+   */
+  #placeholder;
 
   /** The browser's track, or null while there is none. It changes when the device or the receive slot does. */
   get mediaStreamTrack() {
@@ -81,6 +87,10 @@ export class Track {
     clearPauseRequest(element);
     this.#deferredElements.delete(element);
     element.autoplay = element.playsInline = element.muted = true;
+    if (!this.#stream.active && this.connectTime === -Infinity) {
+      this.#placeholder = createPlaceholderTrack();
+      if (this.#placeholder) this.#stream.addTrack(this.#placeholder);
+    }
     element.srcObject = this.#stream;
     this.attachedElements.add(element);
     if (!this.#controllers.has(element)) {
@@ -139,7 +149,12 @@ export class Track {
     const snapshot = this.#snapshot;
     const loadedElements = this.#listLoadedElements();
     this.#snapshot = !track && keepsPicture && loadedElements[0] ? captureSnapshot(loadedElements[0]) : null;
-    if (track && snapshot && this.#canReuseStream()) {
+    const placeholder = this.#placeholder;
+    this.#placeholder = undefined;
+    if (track && placeholder && ![...this.attachedElements].some(isPauseRequested)) {
+      this.#stream.addTrack(track);
+      this.#stream.removeTrack(placeholder);
+    } else if (track && snapshot && this.#canReuseStream()) {
       // Firefox renders an added track only if the stream has no other, and the element has loaded a frame.
       this.#stream.removeTrack(snapshot);
       this.#stream.addTrack(track);
@@ -161,6 +176,7 @@ export class Track {
       }
     }
     snapshot?.stop();
+    placeholder?.stop();
     if (track || this.#snapshot) this.startPlayback();
   }
 

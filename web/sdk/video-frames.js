@@ -42,6 +42,13 @@ export const readFrames = hasTrackStreams ? readFromProcessor : readFromElement;
 export const createFrameWriter = hasTrackStreams ? createGeneratorWriter : createCanvasWriter;
 
 /**
+ * Returns a track without frames, or undefined in Firefox, which never leaves one that is an element's first track.
+ * @returns {MediaStreamTrack | undefined}
+ */
+export const createPlaceholderTrack = () =>
+  hasTrackStreams ? new MediaStreamTrackGenerator({ kind: 'video' }) : undefined;
+
+/**
  * @param {MediaStreamTrack} track
  * @param {FrameHandler} handleFrame
  */

@@ -96,7 +96,7 @@ func (v *view) updateFallbacks(now eventloop.Time) {
 	if link.IsLossy() || now <= link.Estimator.GetDrainTime() {
 		v.unsteadyUntil = now.Add(ingest.UnsteadyTime)
 	}
-	isUnsteady := now < v.unsteadyUntil || link.IsLimited() || v.receiver.GetShedding().DroppedTemporalCount > 1
+	isUnsteady := now < v.unsteadyUntil || link.IsLimited() && !v.receiver.isRamping(now) || v.receiver.GetShedding().DroppedTemporalCount > 1
 	for _, t := range v.tiles {
 		sender := t.track.Sender
 		isSettled := t.layer >= 0 && t.layer == t.target.Layer && t.hasDeliveredKeyframe

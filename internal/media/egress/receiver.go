@@ -2,6 +2,7 @@ package egress
 
 import (
 	"slices"
+	"time"
 
 	"github.com/curvato/steadycall/internal/media/allocator"
 	"github.com/curvato/steadycall/internal/media/connection"
@@ -61,6 +62,13 @@ func (r *Receiver) SetSubscription(subscription protocol.Subscription) {
 		r.view.acceptsParity = r.Config.Capabilities.HasBeacon && subscription.AcceptsParity
 		r.view.setTiles(subscription.Tiles)
 	}
+}
+
+// isRamping reports whether the first probes of a new session without loss may still raise its estimate to the demand.
+func (r *Receiver) isRamping(now eventloop.Time) bool {
+	const rampTime = 1200 * time.Millisecond
+	return r.TakeoverTime == 0 && !r.downlink.repair.hasLostPacket &&
+		(r.ConnectionTime == 0 || now.Sub(r.ConnectionTime) < rampTime)
 }
 
 // HandleConnection holds the video while a previous owner's may still fill the link.

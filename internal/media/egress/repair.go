@@ -28,6 +28,8 @@ type repairer struct {
 	video []repairRequest
 	// nextReported follows the highest transport sequence number that feedback has covered.
 	nextReported int64
+	// hasLostPacket means that feedback has reported any loss.
+	hasLostPacket bool
 }
 
 type repairRequest struct {
@@ -100,6 +102,7 @@ func (d *downlink) isInLatestFrame(record *transmit.Record) bool {
 }
 
 func (d *downlink) handleResult(now eventloop.Time, result *bwe.PacketResult) {
+	d.repair.hasLostPacket = d.repair.hasLostPacket || !result.IsReceived
 	record, sequence := d.FindOriginal(uint16(result.Sequence))
 	switch {
 	case record == nil:

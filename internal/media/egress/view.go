@@ -107,6 +107,10 @@ func (v *view) setTiles(requested []protocol.Tile) {
 		} else {
 			t = &tile{view: v, receiver: r, track: r.room.acquireTrack(request.Track), layer: -1}
 			t.target, t.startTime = allocator.Paused, r.engine.Loop.Now()
+			// A new session has shown nothing since its handshake began, so a prefetched keyframe is no rewind.
+			if r.downlink.SendTime == 0 && r.TakeoverTime == 0 && t.startTime.Sub(t.track.PrefetchTime) < 2*maxRecentAge {
+				t.startTime = t.track.PrefetchTime
+			}
 			// A tile that the previous owner played keeps its claim on the link.
 			if slices.ContainsFunc(v.inherited, func(state protocol.TileState) bool { return state.Track == request.Track && state.Paused == "" }) {
 				t.target, t.hasInheritedPicture = allocator.Target{}, true

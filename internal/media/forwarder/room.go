@@ -48,5 +48,14 @@ func (r *Room) Close() {
 	r.engine.rooms = sliceutil.RemoveElement(r.engine.rooms, r)
 }
 
+// PrefetchKeyframes prepares the tiles of a session whose handshake has begun.
+func (r *Room) PrefetchKeyframes(tiles []protocol.Tile) {
+	for _, tile := range tiles[:min(len(tiles), protocol.MaxVideoSlots)] {
+		if source := r.egress.FindTrack(tile.Track); source != nil {
+			source.PrefetchKeyframe(r.engine.worker.Loop.Now())
+		}
+	}
+}
+
 // StopVideo withholds all further video, which would overrun the links together with a new owner's.
 func (r *Room) StopVideo() { r.egress.IsVideoStopped = true }

@@ -39,6 +39,15 @@ func (t *Track) RequestKeyframe(now eventloop.Time, urgency keyframe.Urgency) {
 	}
 }
 
+// PrefetchKeyframe requests a keyframe for a tile that will exist within two round trips, and can then start from
+// the cache. It does nothing unless the request can leave at once.
+func (t *Track) PrefetchKeyframe(now eventloop.Time) {
+	if t.HasLocalSender() && !t.HasLargeAudience() && !t.IsScreen() {
+		t.PrefetchTime = now
+		t.RequestKeyframe(now, keyframe.Upgrade)
+	}
+}
+
 // PollKeyframeRequest merges the needs of all tiles, of every track, into at most one request.
 func (u *Uplink) PollKeyframeRequest(now eventloop.Time) {
 	client := u.client
@@ -86,7 +95,7 @@ func (t *Track) pollKeyframeNeed(now eventloop.Time) (layerIndex int, isDue bool
 	}
 	demand := t.measureRoomDemand(now)
 	switch {
-	case demand.Urgency == keyframe.None && t.needsNewChain(now):
+	case demand.Urgency == keyframe.None && (now == t.PrefetchTime || t.needsNewChain(now)):
 		demand.Urgency = keyframe.Upgrade
 	case demand.Urgency < keyframe.Recovery:
 	case t.IsStalled(now):

@@ -70,6 +70,8 @@ type Track struct {
 	sendDelay       sendDelay
 
 	keyframes keyframe.Scheduler
+	// PrefetchTime is that of the latest PrefetchKeyframe, or 0.
+	PrefetchTime eventloop.Time
 	// HasKeyframeRequest means that a tile may be waiting for a keyframe.
 	HasKeyframeRequest bool
 	// unansweredCount is the requests since a screen's latest packet or new tile, of which the latest was at requestTime.

@@ -62,6 +62,8 @@ type PutSession struct {
 	Subscription      protocol.Subscription
 	// OfferTime is that of forwarder.ParticipantConfig.
 	OfferTime eventloop.Time
+	// IsAnswerPartial means that Capabilities has only the DTLS role. The handshake runs, and media waits.
+	IsAnswerPartial bool
 	// RejoinCount rises with each rejoin that keeps the session.
 	RejoinCount int
 	// Replica is the owner's latest state. Only a standby reads it.

@@ -252,6 +252,11 @@ func (n *Negotiator) UpdateWorker() {
 	}
 	command := NewPutCommand(n.config.Room, n.state)
 	command.RejoinCount, command.OfferTime = n.current.rejoinCount, n.current.replacementTime
+	if partial := n.current.partialAnswer; partial != nil {
+		generation := &command.ICE[len(command.ICE)-1]
+		generation.RemoteUsername, generation.RemotePassword = partial.Username, partial.Password
+		command.RemoteFingerprint, command.Capabilities.IsDTLSPassive, command.IsAnswerPartial = partial.Fingerprint, true, true
+	}
 	if n.superseded != nil {
 		n.superseded.Rights, n.superseded.Publishing = command.Rights, command.Publishing
 		command = *n.superseded

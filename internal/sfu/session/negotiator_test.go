@@ -151,3 +151,22 @@ func TestOverloadedNodeRestartsICEOnlyForABrokenPath(t *testing.T) {
 		}
 	}
 }
+
+func TestPartialAnswerStartsTheHandshakeAndKeepsTheOfferPending(t *testing.T) {
+	m := newMember(1)
+	m.Start(10, nil)
+	m.state.Session.HasFallback = true
+	offer := m.offers[0]
+	text := "v=0\r\nm=audio 9 UDP/TLS/RTP/SAVPF 111\r\na=ice-ufrag:client\r\na=ice-pwd:0123456789012345678901\r\n" +
+		"a=fingerprint:" + fingerprint + "\r\na=setup:passive\r\n"
+	m.GetSession().HandleAnswer(&protocol.Answer{SessionID: offer.SessionID, Generation: offer.Generation, SDP: text})
+	if put := m.lastPut; !put.IsAnswerPartial || put.RemoteFingerprint != fingerprint || put.ICE[0].RemoteUsername != "client" {
+		t.Fatalf("expected a partial answer's transport on the worker, actual %+v", put)
+	}
+	if !m.GetSession().HasPendingOffer() || m.state.Session.RemoteFingerprint != "" {
+		t.Fatalf("expected a pending offer and no replicated answer, actual %+v", m.state.Session)
+	}
+	if m.answerOffer(offer); m.lastPut.IsAnswerPartial || m.GetSession().HasPendingOffer() {
+		t.Errorf("expected the whole answer to end the negotiation, actual %+v", m.lastPut)
+	}
+}

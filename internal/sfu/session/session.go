@@ -39,7 +39,9 @@ type Session struct {
 	clientAddress netip.Addr
 	// pendingOffer is the offer that has been sent and not answered.
 	pendingOffer *protocol.Offer
-	restartTime  eventloop.Time
+	// partialAnswer is set from an answer to the first m-line of the first offer until the whole answer.
+	partialAnswer *sdp.Transport
+	restartTime   eventloop.Time
 	// unreachableTime is since when the worker has reported the client as unreachable, or 0.
 	unreachableTime eventloop.Time
 	// isQueued means that a call of RestartIfNeeded is outstanding.
@@ -105,6 +107,13 @@ func (s *Session) HandleAnswer(answer *protocol.Answer) {
 	if s.pendingOffer == nil || answer.SessionID != state.ID || answer.Generation != state.ICE.Generation {
 		return
 	}
+	if s.pendingOffer.AllowsPassive && state.HasFallback {
+		if transport, isPartial := sdp.ParsePartialAnswer(answer.SDP); isPartial {
+			s.partialAnswer, state.ICE.IsNominationHeld = &transport, false
+			s.negotiator.UpdateWorker()
+			return
+		}
+	}
 	var parsed sdp.Answer
 	var err error
 	if s.pendingOffer.IsFragment {
@@ -117,7 +126,7 @@ func (s *Session) HandleAnswer(answer *protocol.Answer) {
 		s.member.SendMessage(protocol.ServerMessage{Error: refusal})
 		return
 	}
-	s.pendingOffer, s.isInherited = nil, false
+	s.pendingOffer, s.partialAnswer, s.isInherited = nil, nil, false
 	state.ICE.RemoteUsername, state.ICE.RemotePassword = parsed.Username, parsed.Password
 	if state.RemoteFingerprint == "" {
 		state.RemoteFingerprint, state.Capabilities = parsed.Fingerprint, parsed.Capabilities

@@ -23,12 +23,16 @@ const (
 	maxRepeatedFlights = 5
 )
 
-// flightRepeater holds the latest datagram of a handshake, which is a whole flight.
+// flightRepeater holds the progress of a handshake and its latest datagram, which is a whole flight.
 // The client's replay protection discards the copies of one that has arrived.
 type flightRepeater struct {
 	packet                    []byte
 	sentCount, remainingCount int
 	timer                     *eventloop.Timer
+	// hasPrefetched means that the handshake has requested the keyframes of its tiles.
+	hasPrefetched bool
+	// keys are those of a completed handshake, until media starts.
+	keys *secure.Keys
 }
 
 // earlyMedia is an SRTP or SRTCP packet that has overtaken the end of the handshake.
@@ -77,7 +81,11 @@ func (s *session) startHandshakeIfReady() {
 	if s.description.Capabilities.IsDTLSPassive {
 		role, isReady = secure.RoleClient, s.checkSource.Address.IsValid()
 	}
-	if !isReady || !s.needsHandshake() {
+	if !isReady {
+		return
+	}
+	s.prefetchKeyframes()
+	if !s.needsHandshake() {
 		return
 	}
 	s.flight.timer = s.worker.config.Loop.NewTimer(s.sendFlight)
@@ -101,13 +109,31 @@ func (s *session) startHandshakeIfReady() {
 	}
 }
 
+// prefetchKeyframes lets the senders' keyframes arrive during the handshake, once the tiles are known.
+func (s *session) prefetchKeyframes() {
+	if tiles := s.description.Subscription.Tiles; len(tiles) > 0 && !s.flight.hasPrefetched && s.cipher == nil &&
+		!s.isInherited && !s.hasFailed && s.description.Rights.CanSubscribe {
+		s.flight.hasPrefetched = true
+		s.room.media.PrefetchKeyframes(tiles)
+	}
+}
+
 func (s *session) handleHandshakeResult(keys secure.Keys, err error) {
 	if err != nil {
 		s.fail(err)
 		return
 	}
-	held := s.earlyMedia
-	s.earlyMedia = nil
+	s.flight.keys = &keys
+	s.startMediaIfReady()
+}
+
+// startMediaIfReady waits for the handshake's keys and for the whole answer.
+func (s *session) startMediaIfReady() {
+	if s.flight.keys == nil || s.description.IsAnswerPartial {
+		return
+	}
+	keys, held := *s.flight.keys, s.earlyMedia
+	s.flight.keys, s.earlyMedia = nil, nil
 	if s.description.Capabilities.IsDTLSPassive {
 		keys = keys.SwapRoles()
 		s.closeHandshake()

@@ -36,3 +36,23 @@ func TestEachLostFlightCostsOneRepeatInterval(t *testing.T) {
 		}
 	}
 }
+
+func TestMediaFollowsTheWholeAnswerWithoutARoundTrip(t *testing.T) {
+	const audioFrameDuration = 20 * time.Millisecond
+	f := newFixture()
+	receiver := f.clients[0]
+	receiver.Description.IsAnswerPartial = true
+	for _, client := range f.clients {
+		f.owner.HandleCommand(client.Description)
+	}
+	f.loop.RunFor(time.Second)
+	if actual := receiver.audioCounts[ownerRoom.Epoch]; actual > 0 {
+		t.Fatalf("%d audio packets before the whole answer, expected 0", actual)
+	}
+	receiver.Description.IsAnswerPartial = false
+	f.owner.HandleCommand(receiver.Description)
+	f.loop.RunFor(oneWayDelay + audioFrameDuration)
+	if receiver.audioCounts[ownerRoom.Epoch] == 0 {
+		t.Error("no audio packet within oneWayDelay and one frame of the whole answer")
+	}
+}

@@ -22,6 +22,7 @@ type Joins struct {
 	AckP99Millis        *float64 `json:"ack_p99_ms"`
 	AckMaxMillis        *float64 `json:"ack_max_ms"`
 	FirstAudioP99Millis *float64 `json:"first_audio_p99_ms"`
+	FirstVideoP50Millis *float64 `json:"first_video_p50_ms"`
 	FirstVideoP99Millis *float64 `json:"first_video_p99_ms"`
 }
 
@@ -71,6 +72,7 @@ func summarizeJoins(subjects []*checker.Subject) (joins Joins) {
 		firstVideo.addMillis(getFirstVideoDelay(subject))
 	}
 	joins.AckP50Millis, joins.AckP99Millis, joins.AckMaxMillis = acks.getQuantile(0.5), acks.getQuantile(0.99), acks.getQuantile(1)
+	joins.FirstVideoP50Millis = firstVideo.getQuantile(0.5)
 	joins.FirstAudioP99Millis, joins.FirstVideoP99Millis = firstAudio.getQuantile(0.99), firstVideo.getQuantile(0.99)
 	return joins
 }
