@@ -34,4 +34,4 @@ A sender had resumed, and its removal committed before the log's last page arriv
 (`TestSenderThatIsRemovedDuringTheLoadOfTheLogCausesNoGap`). So read the report's count of gaps, and not only its violations.
 
 **A second miss.** With that fix, seed 1007 had no gap, but seed 1006 **failed with 2 violations**. After the restore, an absent sender was removed by an `end`, and the gap also went to two members that had joined since.
-A loss record now exempts those who joined after the loss of the store (`LastAffectedID`). The black box has not run since that change.
+A loss record now exempts those who joined after the loss of the store (`LastAffectedID`). Seed 1006 has not run since that change.
