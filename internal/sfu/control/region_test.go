@@ -12,14 +12,18 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
+var (
+	regionNames      = []string{"us", "eu", "in"}
+	regionRoundTrips = map[[2]string]time.Duration{
+		{"us", "eu"}: 90 * time.Millisecond, {"eu", "in"}: 140 * time.Millisecond, {"us", "in"}: 200 * time.Millisecond,
+	}
+)
+
 // newRegionalCluster has nodesPerRegion nodes in two zones of each of us, eu and in, and one gateway in each.
 func newRegionalCluster(t *testing.T, nodesPerRegion, maxParticipants int) *controltest.Cluster {
 	c := controltest.New(t, controltest.Options{
-		Regions: []string{"us", "eu", "in"}, NodeCount: 3 * nodesPerRegion, GatewayCount: 3, ZoneCount: 2,
-		MaxParticipants: maxParticipants,
-		RegionRoundTrips: map[[2]string]time.Duration{
-			{"us", "eu"}: 90 * time.Millisecond, {"eu", "in"}: 140 * time.Millisecond, {"us", "in"}: 200 * time.Millisecond,
-		},
+		Regions: regionNames, NodeCount: 3 * nodesPerRegion, GatewayCount: 3, ZoneCount: 2,
+		MaxParticipants: maxParticipants, RegionRoundTrips: regionRoundTrips,
 	})
 	c.Loop.RunFor(5 * time.Second)
 	return c
