@@ -82,7 +82,9 @@ type Gateway struct {
 	statusRequestTime         eventloop.Time
 	startTime, firstReplyTime eventloop.Time
 	silenceTimer              *eventloop.Timer
-	errorCounts               map[protocol.ErrorCode]uint64
+	// silenceReportTime is the earliest time of the next report of silent owners.
+	silenceReportTime eventloop.Time
+	errorCounts       map[protocol.ErrorCode]uint64
 	// roomOwners holds, by room, the link that has it in roomVersions.
 	roomOwners map[string]*nodeLink
 }

@@ -8,8 +8,13 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/wire"
 )
 
-// silenceReportDelay collects the clients' reports. It adds to the gap where a standby waits for that.
-const silenceReportDelay = 20 * time.Millisecond
+const (
+	// silenceReportDelay collects the clients' reports. It adds to the gap where a standby waits for that.
+	silenceReportDelay = 20 * time.Millisecond
+	// The next report waits for silenceReportPacing for each owner and recipient of the previous one. Nodes
+	// accept a report for a second, which maxSilenceReportInterval must stay below.
+	silenceReportPacing, maxSilenceReportInterval = 10 * time.Microsecond, 400 * time.Millisecond
+)
 
 // hasLostMedia reports whether at least half of the routes' clients have.
 func hasLostMedia(routes ...*route) bool { return holdsForHalf(routeUser.hasLostMedia, routes...) }
@@ -47,7 +52,7 @@ func holdsForHalf(condition func(routeUser) bool, routes ...*route) bool {
 // reportIfSilent schedules reportSilentRooms if the owner does not answer, and the room's clients have lost their media.
 func (r *route) reportIfSilent() {
 	if g := r.gateway; !g.silenceTimer.IsSet() && !r.isOwnerAnswering() && hasLostMedia(r) {
-		g.silenceTimer.SetAfter(silenceReportDelay)
+		g.silenceTimer.SetAt(max(g.loop.Now().Add(silenceReportDelay), g.silenceReportTime))
 	}
 }
 
@@ -55,7 +60,7 @@ func (r *route) reportIfSilent() {
 // clients together, so that one client's own outage moves no room. The standbys are in the store, which may be unreachable, so every node is told.
 func (g *Gateway) reportSilentRooms() {
 	var routes []*route
-	var names, owners []string
+	var owners []string
 	for _, link := range g.linkList {
 		if !link.peer.IsDown(nodeTimeout / 2) {
 			continue
@@ -63,17 +68,28 @@ func (g *Gateway) reportSilentRooms() {
 		if link.routes.GetCount() > 0 {
 			owners = append(owners, link.peer.Address)
 		}
-		for _, r := range link.routes.ListValues() {
-			routes, names = append(routes, r), append(names, r.room)
-		}
+		routes = append(routes, link.routes.ListValues()...)
 	}
 	// A client that has come from a failed gateway has a route without an owner while the store is down.
 	for _, name := range slices.Sorted(maps.Keys(g.routes)) {
 		if r, link := g.routes[name], g.roomOwners[name]; r.owner.Address == "" && link != nil && link.peer.IsDown(nodeTimeout/2) {
-			routes, names, owners = append(routes, r), append(names, name), append(owners, link.peer.Address)
+			routes, owners = append(routes, r), append(owners, link.peer.Address)
 		}
 	}
-	if hasLostMedia(routes...) {
-		g.sendToLiveNodes(&wire.Envelope{SilentRooms: names, SilentOwners: owners})
+	if !hasLostMedia(routes...) {
+		return
 	}
+	slices.Sort(owners)
+	owners = slices.Compact(owners)
+	// A lost region has thousands of rooms, so a node gets only the names that it is looking up.
+	namesByLink := map[*nodeLink][]string{}
+	for _, r := range routes {
+		namesByLink[r.askedLink] = append(namesByLink[r.askedLink], r.room)
+	}
+	for _, link := range g.linkList {
+		if !link.isDown {
+			link.send(&wire.Envelope{SilentOwners: owners, SilentRooms: namesByLink[link]})
+		}
+	}
+	g.silenceReportTime = g.loop.Now().Add(min(time.Duration(len(owners)*len(g.linkList))*silenceReportPacing, maxSilenceReportInterval))
 }

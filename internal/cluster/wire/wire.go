@@ -32,8 +32,8 @@ type Envelope struct {
 	// IsDirectoryRequest asks a node for its Directory.
 	IsDirectoryRequest bool
 	Directory          *Directory
-	// SilentRooms names rooms whose owner a gateway cannot reach, and whose clients there have lost their media.
-	// SilentOwners comes with it, and has the addresses of those owners.
+	// SilentOwners has the addresses of nodes that a gateway cannot reach, and whose clients there have lost their media.
+	// SilentRooms comes with it, and names those of their rooms that the gateway has asked the recipient to locate.
 	SilentRooms, SilentOwners []string
 
 	Attach   *Attach

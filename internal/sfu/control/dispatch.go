@@ -46,7 +46,7 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 		n.handleQuery(address, envelope.Query.Room)
 	case envelope.IsDirectoryRequest:
 		n.sendDirectory(address)
-	case envelope.SilentRooms != nil:
+	case envelope.SilentOwners != nil:
 		n.handleSilentRooms(envelope.SilentRooms, envelope.SilentOwners)
 	case envelope.Holding != nil:
 		if hasLookup := n.lookups.HandleHolding(address, envelope.Holding); !hasLookup {

@@ -100,11 +100,11 @@ func (s *standbyRoom) handleClientResponse(id protocol.MemberID) {
 	s.watch.checkOwner()
 }
 
-// handleSilentRooms takes a gateway's report that the clients of these rooms' owner have lost their media.
+// handleSilentRooms takes a gateway's report that the clients of owners have lost their media.
 func (n *Node) handleSilentRooms(names, owners []string) {
 	n.lookups.HandleMediaLoss(names)
 	n.cluster.RecordSilentOwners(owners)
-	if slices.ContainsFunc(names, func(name string) bool { return n.getKnownOwner(name).Address != "" }) {
+	if slices.ContainsFunc(owners, func(address string) bool { return n.ownerWatches.Get(address) != nil }) {
 		n.cluster.RecordClientSilence()
 	}
 	n.checkOwners()
