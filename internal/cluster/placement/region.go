@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/wire"
 )
 
 // Members move to another region only if their distance falls by minDistanceGain and by minDistanceGainShare.
@@ -63,4 +65,19 @@ func (s StandbyRegions) ScoreRegion(region string, hasNear bool) (score float64)
 		score += penalty / 4 * float64(index) / float64(len(s.Others))
 	}
 	return score
+}
+
+const (
+	// Above overflowShare of a far standby's capacity, its load outweighs the order of the regions. A takeover costs more
+	// than the calls do, so a higher value loses audio when a region is lost. A lower one sends calls further.
+	overflowShare = 0.6
+	// The reported load lacks the owner's latest rooms. So assignedWeight of them count twice, which spreads a burst.
+	assignedWeight = 0.25
+)
+
+// ScoreFarStandby is ScoreStandby for a peer in another region, which takes over when the owner's whole region is lost.
+func ScoreFarStandby(load wire.Load, assignedCount int) float64 {
+	inheritedCount := load.RemoteCount + int(assignedWeight*float64(assignedCount))
+	excessShare := min(max(load.GetUsedShare(inheritedCount)-overflowShare, 0), 1-overflowShare)
+	return ScoreStandby(load, inheritedCount, false) + 2*penalty*excessShare
 }

@@ -54,9 +54,9 @@ func TestFarStandbysOverflowToTheNextRegion(t *testing.T) {
 	c := newRegionalCluster(t, nodeCount, capacity)
 	openRegionalRooms(c, "us", nodeCount*14)
 	rooms := openRegionalRooms(c, "eu", nodeCount*16)
-	// Each node of us has 56 participants, and so space for 11 of those rooms. Its reported load can lack the latest two.
+	// Each node of us has 56 participants, and in is empty. It loses its precedence at 66, and its report lags by two rooms.
 	nearCounts, farCounts := countFarStandbys(c, rooms, "us"), countFarStandbys(c, rooms, "in")
-	if slices.Max(nearCounts) > 13 || slices.Min(nearCounts) < 9 {
-		t.Errorf("rooms that each node of us would inherit: expected 9 to 13, actual %v, and %v in the next region", nearCounts, farCounts)
+	if slices.Max(nearCounts) > 5 || slices.Min(nearCounts) < 2 {
+		t.Errorf("rooms that each node of us would inherit: expected 2 to 5, actual %v, and %v in the next region", nearCounts, farCounts)
 	}
 }

@@ -22,8 +22,6 @@ const (
 	// peers share a failure more thinly, which lets small nodes absorb a large one. Each costs 20 heartbeats a second.
 	MinPeerCount, maxPeerCount = 8, 20
 	participantsPerPeer        = 40
-	// One in unreportedDivisor of a far standby's rooms from this node counts twice, which spreads a burst of them.
-	unreportedDivisor = 4
 	// A standby that lacks capacity is replaced by a peer that would stay below maxSuccessorShare of its own. A measured
 	// capacity varies, so with a higher value a nearly full cluster replaces standbys without end.
 	maxSuccessorShare = 0.85
@@ -158,11 +156,10 @@ func (s *Peers) chooseStandby(candidates []*registry.Node, earlier []wire.Standb
 			continue
 		}
 		assignedCount := s.assignedCounts[min(len(earlier), wire.MaxStandbys-1)][candidate.Address]
-		if hasNear && candidate.Region != s.regions.Own {
-			// A far standby takes over when the whole region is lost. Its report lacks this node's latest rooms.
-			assignedCount = peer.Load.RemoteCount + assignedCount/unreportedDivisor
-		}
 		score := placement.ScoreStandby(peer.Load, assignedCount, isSameZone)
+		if hasNear && candidate.Region != s.regions.Own {
+			score = placement.ScoreFarStandby(peer.Load, assignedCount)
+		}
 		score += s.regions.ScoreRegion(candidate.Region, hasNear)
 		if best == nil || score < bestScore {
 			best, bestScore = candidate, score
