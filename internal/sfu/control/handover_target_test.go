@@ -11,6 +11,7 @@ import (
 func TestOptionalMoveKeepsATargetThatAnswersLate(t *testing.T) {
 	t.Parallel()
 	c := newRegionalCluster(t, 3, 0)
+	blockRelays(c)
 	var target *process
 	c.ObserveEnvelope = func(_, recipient *process, envelope *wire.Envelope) {
 		switch {

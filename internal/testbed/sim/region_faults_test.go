@@ -30,7 +30,7 @@ func TestPartitionBetweenRegionsMovesOnlySectionsThatAreCutOff(t *testing.T) {
 	}
 }
 
-func TestMoveToAnotherRegionDuringJoinsCausesNoRejoin(t *testing.T) {
+func TestJoinsAcrossRegionsCauseNoRejoin(t *testing.T) {
 	t.Parallel()
 	verdict, _ := runHealthyScenario(t, `{duration: 18s, links: {good: `+goodLink+`},
 cluster: {regions: {us: 2, eu: 2, in: 2}, zones: 2, region_rtt: {us-eu: 90ms, eu-in: 140ms, us-in: 200ms}},
