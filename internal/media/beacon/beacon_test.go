@@ -105,6 +105,7 @@ func TestSilenceAfterAnInterruptionAssumesLostSpeech(t *testing.T) {
 		"start of the term":       {Evidence{SilenceTime: startTime + second/10}, maxLostSpeech},
 		"silence":                 {Evidence{SilenceTime: startTime + second}, maxLostSpeech},
 		"speech before the term":  {Evidence{SilenceTime: startTime + second, SpeechTime: startTime - 1}, maxLostSpeech},
+		"only speech":             {Evidence{SpeechTime: startTime - 1}, 0},
 		"speech in the term":      {Evidence{SilenceTime: startTime + second, SpeechTime: startTime}, 0},
 		"rejoin in the term":      {Evidence{SilenceTime: startTime + second, RejoinTime: startTime}, 0},
 		"end of lostSpeechPeriod": {Evidence{SilenceTime: startTime.Add(lostSpeechPeriod)}, 0},

@@ -138,7 +138,7 @@ type Evidence struct {
 // Watermarks are those of one receiver. They never fall.
 type Watermarks struct {
 	Audio, Video eventloop.Time
-	// LostSpeech adds to the age of Audio.
+	// LostSpeech adds to the age of Audio, as far as that rests on silence.
 	LostSpeech time.Duration
 	// provenAudio and provenVideo do not rest on a sender's absence. Only they let a term confirm a watermark, since that sender may return.
 	provenAudio, provenVideo eventloop.Time
@@ -201,7 +201,7 @@ func (w *Watermarks) Raise(evidence *Evidence, proof *Proof) Term {
 	w.excuseAbsences(evidence, term, rosterTime)
 	w.LostSpeech = 0
 	if start := evidence.Term.Start; max(evidence.SpeechTime, evidence.RejoinTime) < start && w.Audio.Sub(start) < lostSpeechPeriod {
-		w.LostSpeech = maxLostSpeech
+		w.LostSpeech = min(maxLostSpeech, w.Audio.Sub(speechTime))
 	}
 	if term.End.Sub(term.Start) >= videoDeadline {
 		w.listTime = max(w.listTime, term.End.Add(-videoTermLag))
