@@ -5,5 +5,5 @@
 //   - An [OwnerWatch] decides on the takeover of each [Replica] of one owner.
 //   - A [MediaPath] finds a silence, loss or a size limit between this node and its clients.
 //
-// docs/failover.md states the rules.
+// docs/failover.md outlines the rules.
 package detector
