@@ -51,6 +51,8 @@ type Options struct {
 	HandleEvent      func(room *Room, event Event)
 	HandleAudioFrame func(room *Room, frame *ReceivedAudio)
 	HandleVideoFrame func(room *Room, frame *ReceivedVideo)
+	// HandleScreenAudioFrame takes the sound of a shared screen, and HandleAudioFrame only that of microphones.
+	HandleScreenAudioFrame func(room *Room, frame *ReceivedAudio)
 	// HandleShownFrame repeats each frame of HandleVideoFrame that its tile should show, at the time to show it.
 	// With it, a tile on an unsteady link also receives its sender's fallback stream, on a second slot.
 	HandleShownFrame func(room *Room, frame *ReceivedVideo)

@@ -174,11 +174,15 @@ func (d *delivery) queueFrame(handle func()) bool {
 }
 
 func (d *delivery) queueAudio(frame *ReceivedAudio) {
-	if d.options.HandleAudioFrame != nil {
+	handle := d.options.HandleAudioFrame
+	if frame.IsScreen {
+		handle = d.options.HandleScreenAudioFrame
+	}
+	if handle != nil {
 		owned := *frame
 		owned.Data = bytes.Clone(frame.Data)
 		owned.Timestamp = d.audioTimelines[frame.Slot].mapTimestamp(frame.Timestamp, frame.CaptureTime, profile.AudioClockRate)
-		d.queueFrame(func() { d.options.HandleAudioFrame(d.room, &owned) })
+		d.queueFrame(func() { handle(d.room, &owned) })
 	}
 }
 

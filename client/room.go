@@ -39,9 +39,9 @@ type Room struct {
 	// connection is the latest SessionConnected.
 	connection Event
 	// speakers is the server's latest list.
-	speakers   protocol.Speakers
-	audioClock audioClock
-	canPublish bool
+	speakers                     protocol.Speakers
+	audioClock, screenAudioClock audioClock
+	canPublish                   bool
 	// declaredSources are those that Options.Publishing or any SetPublishing has listed.
 	declaredSources protocol.Publishing
 }

@@ -29,6 +29,7 @@ const UNREACHABLE_TIMEOUT_MS = 4500;
  * @property {SendMessage} send
  * @property {() => Pick<Signalling, 'reachesOwner' | 'sendRejoin' | 'probeGateway' | 'redialIfStalled'> | undefined} getSignalling
  * @property {(source: Source) => MediaStreamTrack | null} getLocalTrack
+ * @property {() => MediaStreamTrack | null} [getScreenAudioTrack]
  * @property {(connection: RTCPeerConnection, layout: Layout) => Promise<void>} prepareConnection
  * @property {(audio: RTCRtpReceiver[], video: RTCRtpReceiver[]) => void} handleReceivers
  * @property {(video: RTCRtpReceiver[]) => void} [handleAddedSlots]
@@ -210,6 +211,7 @@ export class MediaSupervisor {
     /** @type {SessionHandler} */
     const sessionHandler = {
       getLocalTrack: this.#handler.getLocalTrack,
+      getScreenAudioTrack: this.#handler.getScreenAudioTrack,
       prepareConnection: (connection, layout) =>
         Promise.all([this.#handler.prepareConnection(connection, layout), worker.started]),
       handleReceivers: this.#handler.handleReceivers,

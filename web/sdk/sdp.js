@@ -2,6 +2,8 @@
 /** @import { Offer, StandbyOffer } from './protocol.js' */
 import { BEACON_STREAM_ID, SSRCS_PER_EPOCH } from './protocol.js';
 
+const SCREEN_AUDIO_PAYLOAD_TYPE = 110;
+const SCREEN_AUDIO_BITRATE = 64_000;
 const CANDIDATE_PRIORITY_PATTERN = /(?<=^(?:a=)?candidate:\S+ \d+ \S+ )\d+/gm;
 
 /**
@@ -187,4 +189,24 @@ export function raisePriorities(text, offset) {
  */
 export function formatAddress(address, port) {
   return address.includes(':') ? `[${address}]:${port}` : `${address}:${port}`;
+}
+
+/**
+ * Appends an uplink for the sound of a screen to a complete offer. No node offers it: its payload type tells the node
+ * what the stream is, so that only a presenter pays for the m-line.
+ * @param {string} offerSdp
+ */
+export function addScreenAudioSection(offerSdp) {
+  const { session, sections } = splitSections(offerSdp);
+  const type = SCREEN_AUDIO_PAYLOAD_TYPE;
+  const lines = [
+    `m=audio 9 UDP/TLS/RTP/SAVPF ${type}`,
+    ...(sections[0].match(/^(c=|a=(rtcp-mux|rtcp-rsize|extmap|setup|recvonly)).*/gm) ?? []),
+    `a=rtpmap:${type} opus/48000/2`,
+    `a=fmtp:${type} minptime=10;useinbandfec=1;stereo=1;maxaveragebitrate=${SCREEN_AUDIO_BITRATE}`,
+    `a=rtcp-fb:${type} transport-cc`,
+    `a=rtcp-fb:${type} nack`,
+    `a=mid:${sections.length}`,
+  ];
+  return `${session.replace(/^a=group:BUNDLE .*/m, `$& ${sections.length}`)}${sections.join('')}${lines.join('\r\n')}\r\n`;
 }

@@ -68,7 +68,7 @@ export function getCaptureHeight(track) {
  * @param {RTCRtpSender} sender
  * @param {MediaStreamTrack | null} track
  */
-async function replaceAudio(sender, track) {
+export async function replaceAudio(sender, track) {
   if (!track) return;
   await setEncoding(sender, { active: false });
   await sender.replaceTrack(track);

@@ -5,6 +5,7 @@ import { getSlotIndex, parseLayout } from './layout.js';
 import { AUDIO_SLOT_COUNT, BEACON_STREAM_ID, FIRST_AUDIO_SLOT_INDEX } from './protocol.js';
 import {
   acceptAudioNack,
+  addScreenAudioSection,
   expandFragment,
   extractCandidates,
   extractCredentials,
@@ -18,9 +19,10 @@ import {
   removeDependencyDescriptor,
   requestPassiveRole,
   selectSections,
+  splitSections,
 } from './sdp.js';
 import { SectionFilter } from './section-filter.js';
-import { configureFallbackSender, configureSenders, requestKeyframe } from './senders.js';
+import { configureFallbackSender, configureSenders, replaceAudio, requestKeyframe } from './senders.js';
 import { createPeerConnection } from './support.js';
 
 /** Covers a TURN allocation over TLS, five round trips. One that never completes delays a standby's checks by this much. */
@@ -38,6 +40,7 @@ const REFRESH_INTERVAL_MS = 100;
 /**
  * @typedef {object} SessionHandler
  * @property {(source: Source) => MediaStreamTrack | null} getLocalTrack
+ * @property {() => MediaStreamTrack | null} [getScreenAudioTrack]
  * @property {(connection: RTCPeerConnection, layout: Layout) => Promise<unknown>} [prepareConnection] The first offer waits for it.
  * @property {(answer: Answer) => void} handleAnswer
  * @property {(audio: RTCRtpReceiver[], video: RTCRtpReceiver[]) => void} handleReceivers Reports the slots, once.
@@ -89,6 +92,11 @@ export class MediaSession {
   #sectionFilter;
   /** The latest SDP that has been applied, with all of its m-lines. */
   #appliedSdp = '';
+  /**
+   * Undefined until the session first sends the sound of a screen.
+   * @type {string | undefined}
+   */
+  #screenAudioMid;
 
   /**
    * @param {number} id
@@ -119,6 +127,10 @@ export class MediaSession {
 
   get #fallbackUplink() {
     return this.connection.getTransceivers().find(({ mid }) => mid === this.#layout.fallbackUplinkMid);
+  }
+
+  get #screenAudioUplink() {
+    return this.connection.getTransceivers().find(({ mid }) => mid === this.#screenAudioMid);
   }
 
   /** @param {Offer} offer Without `sdp`, it only asks for the answer again. */
@@ -194,7 +206,18 @@ export class MediaSession {
       await configureSenders(this.connection, getLocalTrack, this.#steering, this.#cameraCodec);
       const sender = this.#fallbackUplink?.sender;
       if (sender) await configureFallbackSender(sender, getLocalTrack('camera'), this.#steering.fallback);
+      await this.#sendScreenAudio(this.#handler.getScreenAudioTrack?.() ?? null);
     });
+  }
+
+  /** @param {MediaStreamTrack | null} track */
+  async #sendScreenAudio(track) {
+    if (track && !this.#screenAudioMid) {
+      this.#screenAudioMid = String(splitSections(this.#appliedSdp).sections.length);
+      await this.#negotiate(this.#appliedSdp);
+    }
+    const sender = this.#screenAudioMid && this.#screenAudioUplink?.sender;
+    if (sender && sender.track !== track) await replaceAudio(sender, track);
   }
 
   /** Gives the fallback stream a keyframe, unless it has just had one. Call it repeatedly while the downlink is stalled. */
@@ -359,7 +382,7 @@ export class MediaSession {
   async #negotiate(offerSdp) {
     const { connection } = this;
     const senders = connection.getSenders();
-    const filteredSdp = this.#sectionFilter.filterOffer(offerSdp);
+    const filteredSdp = this.#sectionFilter.filterOffer(this.#screenAudioMid ? addScreenAudioSection(offerSdp) : offerSdp);
     this.#appliedSdp = offerSdp;
     const sdp = markPausedLayers(
       raisePriorities(this.#isPassive ? requestPassiveRole(filteredSdp) : filteredSdp, this.#priorityOffset),
@@ -373,6 +396,8 @@ export class MediaSession {
       this.#handler.handleAddedSlots?.(this.#listVideoSlots());
     for (const transceiver of [...connection.getTransceivers().slice(0, FIRST_AUDIO_SLOT_INDEX), this.#fallbackUplink])
       if (transceiver) transceiver.direction = 'sendonly';
+    const screenAudio = this.#screenAudioMid && this.#screenAudioUplink;
+    if (screenAudio) screenAudio.direction = 'sendonly';
     const answerSdp = (await connection.createAnswer()).sdp ?? '';
     // A browser may forbid the edit. The call then has no audio retransmission.
     return this.#applyAnswer(acceptAudioNack(answerSdp)).catch((error) => {

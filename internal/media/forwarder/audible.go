@@ -18,12 +18,25 @@ const maxAudibleCount = 8
 type audibleSet struct {
 	room    *Room
 	sources []*ingest.Microphone
+	// screen is outside the ranking, or nil. It keeps its turn while it is audible, so that two shares do not take two slots.
+	screen *ingest.Microphone
+}
+
+func (s *audibleSet) hasSource(source *ingest.Microphone) bool {
+	return source == s.screen || slices.Contains(s.sources, source)
 }
 
 // admitSource reports whether an audible source is in the set, which it enters in place of a silent or quieter one.
 func (s *audibleSet) admitSource(now eventloop.Time, source *ingest.Microphone) bool {
-	if slices.Contains(s.sources, source) {
+	if s.hasSource(source) {
 		return true
+	}
+	if source.IsScreen {
+		if s.screen != nil && !s.screen.IsAudible(now) {
+			s.evictSource(s.screen)
+		}
+		s.screen = cmp.Or(s.screen, source)
+		return s.screen == source
 	}
 	if len(s.sources) == maxAudibleCount {
 		quietest := slices.MinFunc(s.sources, func(first, second *ingest.Microphone) int {
@@ -39,7 +52,9 @@ func (s *audibleSet) admitSource(now eventloop.Time, source *ingest.Microphone) 
 }
 
 func (s *audibleSet) evictSource(source *ingest.Microphone) {
-	s.sources = sliceutil.RemoveElement(s.sources, source)
+	if s.sources = sliceutil.RemoveElement(s.sources, source); source == s.screen {
+		s.screen = nil
+	}
 	s.room.egress.RemoveAudioSource(source)
 }
 

@@ -23,7 +23,7 @@ func (u *Uplink) AppendReports(compound []byte, now eventloop.Time) []byte {
 	client := u.client
 	ssrc := client.Config.Epoch.GetRTCPSSRC()
 	if client.TickCount%reportTicks == 0 {
-		var storage [1 + len(u.tracks)*profile.CameraLayerCount]rtppacket.ReportBlock
+		var storage [2 + len(u.tracks)*profile.CameraLayerCount]rtppacket.ReportBlock
 		blocks := storage[:0]
 		for index := range u.bindings {
 			if stream := u.getStream(&u.bindings[index]); stream != nil && now >= u.bindings[index].reportTime && stream.stats.HasNewPackets() {
@@ -62,7 +62,8 @@ func (u *Uplink) AppendReports(compound []byte, now eventloop.Time) []byte {
 // voice without RED always sees its loss, which turns on Opus's own redundancy.
 func (u *Uplink) buildReportBlock(now eventloop.Time, stream *incomingStream) rtppacket.ReportBlock {
 	block := stream.stats.BuildReportBlock(now, stream.ssrc)
-	needsOpusFEC := stream == &u.Microphone.incomingStream && !u.client.Config.Capabilities.HasAudioRED
+	needsOpusFEC := stream == &u.Microphone.incomingStream && !u.client.Config.Capabilities.HasAudioRED ||
+		u.ScreenAudio != nil && stream == &u.ScreenAudio.incomingStream
 	if needsOpusFEC || u.encodings.hasRoomForFEC(now) {
 		stream.reportedLostCount += block.TotalLost - stream.lostCount
 	} else {

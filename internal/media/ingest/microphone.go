@@ -36,14 +36,14 @@ const (
 // LoudnessMargin is in dB, and keeps sources of similar loudness from displacing each other.
 const LoudnessMargin = 6
 
-// Microphone is one member's audio source.
+// Microphone is one audio source of a member. The sound of a screen is one that never has speech.
 type Microphone struct {
 	incomingStream
 
-	uplink      *Uplink
-	sink        AudioSink
-	IsPublished bool
-	frames      [AudioHistorySize]AudioFrame
+	uplink                *Uplink
+	sink                  AudioSink
+	IsPublished, IsScreen bool
+	frames                [AudioHistorySize]AudioFrame
 
 	// Loudness is the smoothed level in dB above silence, as of AudibleTime.
 	Loudness    float64
@@ -111,6 +111,9 @@ func (m *Microphone) handlePacket(now eventloop.Time, packet *rtppacket.Packet) 
 		}
 	} else {
 		blocks = append(blocks, red.Block{PayloadType: packet.PayloadType, Data: packet.Payload})
+		if m.IsScreen && packet.PayloadType == profile.PayloadTypeScreenAudio {
+			blocks[0].PayloadType = profile.PayloadTypeOpus
+		}
 	}
 	engine.redBlocks = blocks
 	m.updateLevel(now, packet)
@@ -195,7 +198,7 @@ func (m *Microphone) updateLevel(now eventloop.Time, packet *rtppacket.Packet) {
 		level = profile.SpeechLevel
 	}
 	m.levels.addSample(now, level)
-	m.IsSilent = level > profile.SpeechLevel
+	m.IsSilent = level > profile.SpeechLevel || m.IsScreen
 	if !m.IsPublished || level > audibleLevel {
 		return
 	}
@@ -204,7 +207,7 @@ func (m *Microphone) updateLevel(now eventloop.Time, packet *rtppacket.Packet) {
 	}
 	loudness, previous := float64(silentLevel-level), m.GetLoudness(now)
 	m.Loudness, m.AudibleTime = max(loudness, previous+(loudness-previous)/16), now
-	if level <= profile.SpeechLevel {
+	if !m.IsSilent {
 		if now.Sub(m.SpeechTime) > HangoverTime {
 			m.SpeechStart = now
 		}

@@ -136,7 +136,7 @@ func (m *Mirror) SetState(state *SenderState) {
 		}
 		if stream := u.getStream(u.findBinding(copied.SSRC)); stream != nil {
 			stream.Clock.Follow(copied.clock)
-			if stream.firstPacketTime == 0 && copied.firstPacketTime != 0 && copied.MediaIndex != profile.MicrophoneIndex {
+			if stream.firstPacketTime == 0 && copied.firstPacketTime != 0 && !isAudioIndex(copied.MediaIndex) {
 				u.streams[copied.MediaIndex-profile.CameraIndex][copied.Layer].recordFirstPacket(copied.firstPacketTime, copied.firstTimestamp)
 			}
 		}
@@ -231,8 +231,8 @@ type PacketLabel struct {
 func (u *Uplink) LabelPacket() (label PacketLabel, isNew bool) {
 	packet := &u.engine.packet
 	bound := u.findBinding(packet.SSRC)
-	if bound == nil || bound.MediaIndex == profile.MicrophoneIndex {
-		return label, bound != nil && u.Microphone.IsPublished
+	if bound == nil || isAudioIndex(bound.MediaIndex) {
+		return label, bound != nil && u.getAudioSource(bound.MediaIndex).IsPublished
 	}
 	label = PacketLabel{IsVideo: true, TrackIndex: uint8(bound.MediaIndex - profile.CameraIndex), Layer: uint8(bound.Layer)}
 	stream := u.streams[label.TrackIndex][label.Layer]

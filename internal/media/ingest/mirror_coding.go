@@ -13,7 +13,7 @@ import (
 
 // Code encodes or decodes the state. A decoded one is safe for Mirror.SetState.
 func (s *SenderState) Code(c *coding.Coder) {
-	const maxStreamCount = 1 + 2*len(TrackSources)*profile.CameraLayerCount
+	const maxStreamCount = 2 + 2*len(TrackSources)*profile.CameraLayerCount
 	presence := &s.presence
 	c.CodeFlags(&s.publishing.Microphone, &s.publishing.Camera, &s.publishing.Screen, &s.encodings.NeedsVP8,
 		&presence.IsOffline, &presence.IsUnreachable, &presence.WasCameraSilent, &s.steadiness.isConfirmed)
@@ -42,7 +42,7 @@ func codeEncoding(c *coding.Coder, encoding *protocol.Encoding) { c.CodeFlags(&e
 
 func codeStream(c *coding.Coder, stream *streamState) {
 	coding.CodeInteger(c, &stream.SSRC)
-	coding.CodeBounded(c, &stream.MediaIndex, fallbackMediaIndex)
+	coding.CodeBounded(c, &stream.MediaIndex, screenAudioMediaIndex)
 	coding.CodeBounded(c, &stream.Layer, profile.CameraLayerCount-1)
 	if c.CodeFlags(&stream.IsRTX); !stream.IsRTX {
 		stream.clock.Code(c)

@@ -78,7 +78,7 @@ func (u *Uplink) PrefetchStream(now eventloop.Time, ssrc uint32) (stream *VideoS
 		u.steering.estimator.PrefetchModel(1)
 	}
 	switch bound := u.findBinding(ssrc); {
-	case bound == nil:
+	case bound == nil, bound.MediaIndex == screenAudioMediaIndex:
 	case bound.MediaIndex == profile.MicrophoneIndex:
 		prefetch.Fields(&u.Microphone, &u.Microphone.frames)
 		prefetch.Fields(&u.Microphone.Loudness, &u.Microphone.IsListed)

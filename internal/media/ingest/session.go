@@ -14,6 +14,9 @@ func (u *Uplink) SetPublishing(publishing protocol.Publishing) {
 	canPublish, presence := u.client.Config.Rights.CanPublish, &u.client.Presence
 	u.Microphone.IsPublished = canPublish && publishing.Microphone
 	u.setPublished([...]bool{canPublish && publishing.Camera, canPublish && publishing.Screen})
+	if u.ScreenAudio != nil {
+		u.ScreenAudio.IsPublished = u.tracks[1].isPublished
+	}
 	if presence.WasCameraSilent {
 		u.tracks[0].PacketTime, u.tracks[fallbackTrack].PacketTime, presence.WasCameraSilent = 0, 0, false
 	}
@@ -71,7 +74,7 @@ func (u *Uplink) FillReplica(now eventloop.Time, replica *connection.Replica) {
 	for index := range u.bindings {
 		if stream := u.bindings[index].UplinkStream; stream.MediaIndex == fallbackMediaIndex {
 			replica.FallbackUplinks = append(replica.FallbackUplinks, stream)
-		} else {
+		} else if stream.MediaIndex != screenAudioMediaIndex {
 			replica.Uplinks = append(replica.Uplinks, stream)
 		}
 	}

@@ -55,7 +55,9 @@ type Uplink struct {
 	meter      uplinkMeter
 	steering   steering
 	Microphone Microphone
-	recorder   twcc.Recorder
+	// ScreenAudio is nil until its first packet.
+	ScreenAudio *Microphone
+	recorder    twcc.Recorder
 	// requests limits the keyframe requests for both tracks, and firSequence numbers those that name both.
 	requests    keyframe.Limiter
 	firSequence uint8
@@ -118,6 +120,9 @@ func (u *Uplink) Close() {
 		source.Sender = nil
 	}
 	u.Microphone.close()
+	if u.ScreenAudio != nil {
+		u.ScreenAudio.close()
+	}
 }
 
 // GetSendTime returns when a packet that arrives at now was sent, if it met no queue.
@@ -195,8 +200,8 @@ func (u *Uplink) RequestRepairs(now eventloop.Time) {
 }
 
 func (u *Uplink) dispatchPacket(now eventloop.Time, bound *binding, packet *rtppacket.Packet, data []byte) error {
-	if bound.MediaIndex == profile.MicrophoneIndex {
-		return u.Microphone.handlePacket(now, packet)
+	if isAudioIndex(bound.MediaIndex) {
+		return u.getAudioSource(bound.MediaIndex).handlePacket(now, packet)
 	}
 	stream := u.streams[bound.MediaIndex-profile.CameraIndex][bound.Layer]
 	if !bound.IsRTX {
@@ -225,6 +230,8 @@ func (u *Uplink) learnBinding(header *rtppacket.Header) *binding {
 	switch header.PayloadType {
 	case profile.PayloadTypeOpus, profile.PayloadTypeAudioRED:
 		stream.MediaIndex = profile.MicrophoneIndex
+	case profile.PayloadTypeScreenAudio:
+		stream.MediaIndex = screenAudioMediaIndex
 	default:
 		if !header.HasExtension(profile.ExtensionMID) {
 			stream.MediaIndex = profile.CameraIndex + slices.IndexFunc(u.client.Config.Capabilities.DeclaredSSRCs[:], func(pair profile.SSRCPair) bool {
@@ -250,7 +257,7 @@ func (u *Uplink) learnBinding(header *rtppacket.Header) *binding {
 	u.bindStream(stream)
 	u.observer.HandleNewStream()
 	bound := &u.bindings[len(u.bindings)-1]
-	if stream.MediaIndex != profile.MicrophoneIndex {
+	if !isAudioIndex(stream.MediaIndex) {
 		bound.reportTime = u.engine.Loop.Now().Add(acknowledgementDelay)
 	}
 	return bound
@@ -266,8 +273,8 @@ func (u *Uplink) bindStream(stream connection.UplinkStream) {
 		return
 	}
 	u.feedbackSSRC = stream.SSRC
-	if stream.MediaIndex == profile.MicrophoneIndex {
-		u.Microphone.bindSSRC(stream.SSRC)
+	if isAudioIndex(stream.MediaIndex) {
+		u.getAudioSource(stream.MediaIndex).bindSSRC(stream.SSRC)
 		return
 	}
 	source := u.tracks[stream.MediaIndex-profile.CameraIndex]
@@ -284,8 +291,8 @@ func (u *Uplink) getStream(bound *binding) *incomingStream {
 	switch {
 	case bound == nil || bound.IsRTX:
 		return nil
-	case bound.MediaIndex == profile.MicrophoneIndex:
-		return &u.Microphone.incomingStream
+	case isAudioIndex(bound.MediaIndex):
+		return &u.getAudioSource(bound.MediaIndex).incomingStream
 	default:
 		return &u.streams[bound.MediaIndex-profile.CameraIndex][bound.Layer].incomingStream
 	}
@@ -297,12 +304,12 @@ func (u *Uplink) HandleSenderReport(ssrc uint32, info rtppacket.SenderInfo) {
 	if stream := u.getStream(bound); stream != nil {
 		now := u.engine.Loop.Now()
 		stream.stats.HandleSenderReport(now, info.NTPTime)
-		if bound.MediaIndex == profile.MicrophoneIndex && !u.Microphone.isConsistentReport(info.Timestamp) {
+		if isAudioIndex(bound.MediaIndex) && !u.getAudioSource(bound.MediaIndex).isConsistentReport(info.Timestamp) {
 			return
 		}
 		stream.Clock.HandleReport(u.GetSendTime(now), info)
 		u.sendClock.updateOffset(u.GetSendTime(u.sendClock.arrivalTime))
-		if bound.MediaIndex != profile.MicrophoneIndex {
+		if !isAudioIndex(bound.MediaIndex) {
 			u.streams[bound.MediaIndex-profile.CameraIndex][bound.Layer].measureSendDelay()
 		}
 	}

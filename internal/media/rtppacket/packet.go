@@ -38,6 +38,8 @@ type Header struct {
 	PayloadType uint8
 	Marker      bool
 	HasCSRC     bool
+	// IsScreenAudio puts a 0 before CSRC, so that a client that reads only the first does not take a screen's sound for a voice.
+	IsScreenAudio bool
 	// PaddingSize counts the padding bytes after the payload; see AppendPadding.
 	PaddingSize uint8
 
@@ -104,6 +106,9 @@ func (p *Packet) ParseHeader(data []byte) error {
 	p.SSRC = binary.BigEndian.Uint32(data[8:])
 	if data[0]&0x0f != 0 {
 		p.HasCSRC, p.CSRC = true, binary.BigEndian.Uint32(data[FixedHeaderSize:])
+		if p.CSRC == 0 && data[0]&0x0f > 1 {
+			p.IsScreenAudio, p.CSRC = true, binary.BigEndian.Uint32(data[FixedHeaderSize+4:])
+		}
 	}
 	for id, value := layout.readExtension(); id != 0; id, value = layout.readExtension() {
 		p.parseExtension(id, value)
@@ -121,7 +126,9 @@ func (h *Header) Append(buffer []byte) []byte {
 	if h.Extensions != 0 {
 		first |= extensionBit
 	}
-	if h.HasCSRC {
+	if h.IsScreenAudio {
+		first |= 2
+	} else if h.HasCSRC {
 		first |= 1
 	}
 	if h.Marker {
@@ -130,7 +137,9 @@ func (h *Header) Append(buffer []byte) []byte {
 	buffer = append(buffer, first, second, byte(h.Sequence>>8), byte(h.Sequence))
 	buffer = binary.BigEndian.AppendUint32(buffer, h.Timestamp)
 	buffer = binary.BigEndian.AppendUint32(buffer, h.SSRC)
-	if h.HasCSRC {
+	if h.IsScreenAudio {
+		buffer = binary.BigEndian.AppendUint64(buffer, uint64(h.CSRC))
+	} else if h.HasCSRC {
 		buffer = binary.BigEndian.AppendUint32(buffer, h.CSRC)
 	}
 	if h.Extensions != 0 {

@@ -74,7 +74,7 @@ func (a *audioSlot) deliverFrame(packet *rtppacket.Packet, timestamp uint32, dat
 		return
 	}
 	r.audioFrame = AudioFrame{
-		Slot: a.index, MemberID: protocol.MemberID(packet.CSRC),
+		Slot: a.index, MemberID: protocol.MemberID(packet.CSRC), IsScreen: packet.IsScreenAudio,
 		Timestamp: timestamp, CaptureTime: a.getCaptureTime(timestamp), Data: data,
 	}
 	r.config.HandleAudioFrame(&r.audioFrame)

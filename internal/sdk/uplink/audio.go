@@ -17,16 +17,30 @@ type audioSource struct {
 	previousTimestamp uint32
 }
 
+// getAudioSource adds the screen's stream at its first use.
+func (s *Sender) getAudioSource(isScreen bool) *audioSource {
+	if !isScreen {
+		return &s.audio
+	}
+	if s.screenAudio.stream == nil {
+		s.screenAudio.stream = s.addStream(profile.ScreenIndex, profile.AudioClockRate)
+	}
+	return &s.screenAudio
+}
+
 // SendAudio sends a frame at once.
 func (s *Sender) SendAudio(frame *AudioFrame) {
-	audio, stream := &s.audio, s.audio.stream
+	audio := s.getAudioSource(frame.IsScreen)
+	stream, hasRED := audio.stream, s.config.HasAudioRED && !frame.IsScreen
 	header := s.newHeader(stream, false)
 	header.Sequence, header.Timestamp = uint16(stream.nextToSend), s.getTimestamp(stream, frame.CaptureTime)
 	header.PayloadType, header.Marker = profile.PayloadTypeOpus, frame.IsVoice && !audio.wasVoice
 	header.AudioLevel, header.IsVoice = frame.Level, frame.IsVoice
 	header.AddExtension(profile.ExtensionAudioLevel)
-	if s.config.HasAudioRED {
+	if hasRED {
 		header.PayloadType = profile.PayloadTypeAudioRED
+	} else if frame.IsScreen {
+		header.PayloadType = profile.PayloadTypeScreenAudio
 	}
 	if s.config.OmitsAudioTransportSequence {
 		header.RemoveExtension(profile.ExtensionTransportSequence)
@@ -34,7 +48,7 @@ func (s *Sender) SendAudio(frame *AudioFrame) {
 	packet := s.pushPacket(stream, header.Timestamp)
 	packet.head = header.Append(packet.head)
 	headerSize := len(packet.head)
-	if s.config.HasAudioRED {
+	if hasRED {
 		packet.head = audio.appendRedundancy(packet.head, header.Timestamp, frame.Data)
 	}
 	packet.head = append(packet.head, frame.Data...)
@@ -49,8 +63,8 @@ func (s *Sender) SendAudio(frame *AudioFrame) {
 }
 
 // AdvanceAudioClock adds step to the RTP timestamp of every capture time, and makes a sender report due.
-func (s *Sender) AdvanceAudioClock(step time.Duration) {
-	stream := s.audio.stream
+func (s *Sender) AdvanceAudioClock(step time.Duration, isScreen bool) {
+	stream := s.getAudioSource(isScreen).stream
 	stream.timestampOffset += uint32(rtppacket.ConvertToTicks(step, stream.clockRate))
 	stream.nextReportTime = s.loop.Now()
 }

@@ -14,7 +14,7 @@ func TestAdvanceAudioClockKeepsTimestampsContinuous(t *testing.T) {
 		return u.sent[0].Timestamp
 	}
 	expected := sendFrame(lead-frameDuration) + frameTicks
-	u.AdvanceAudioClock(lead)
+	u.AdvanceAudioClock(lead, false)
 	if actual := sendFrame(0); actual != expected {
 		t.Errorf("expected timestamp %d, actual %d", expected, actual)
 	}

@@ -20,6 +20,12 @@ const (
 	StreamBitrate = 64 * bwe.Kbps
 	// RedundancyBitrate is one RED copy.
 	RedundancyBitrate = 34 * bwe.Kbps
+	// screenExtraBitrate is what the stereo sound of a screen needs beyond a speaker, for each copy.
+	screenExtraBitrate = profile.ScreenAudioBitrate - StreamBitrate
+	// The sound of a screen gets a slot from screenStartEstimate, and keeps it down to screenStopEstimate,
+	// which leaves room for a speaker and some video. No speaker displaces it.
+	screenStartEstimate = 320 * bwe.Kbps
+	screenStopEstimate  = 240 * bwe.Kbps
 	// A speaker gets one RED copy from oneCopyEstimate of the link, and two from twoCopyEstimate if the tiles leave room.
 	oneCopyEstimate = 160 * bwe.Kbps
 	twoCopyEstimate = 2000 * bwe.Kbps
@@ -126,7 +132,14 @@ func (a *Slots) GetMaxAge(now eventloop.Time) (age time.Duration) {
 // GetBitrate returns the budget for audio, which always covers one speaker.
 func (a *Slots) GetBitrate(now eventloop.Time) bwe.Bitrate {
 	streamCount := max(a.countActive(now), 1)
-	return bwe.Bitrate(streamCount) * (StreamBitrate + bwe.Bitrate(a.getCopyCount(streamCount))*RedundancyBitrate)
+	var extraBitrate bwe.Bitrate
+	for index := range a.slots {
+		if source := a.slots[index].source; source != nil && source.IsScreen && source.IsActive(now) {
+			streamCount, extraBitrate = max(streamCount, 2), screenExtraBitrate
+		}
+	}
+	copyCount := bwe.Bitrate(a.getCopyCount(streamCount))
+	return bwe.Bitrate(streamCount)*(StreamBitrate+copyCount*RedundancyBitrate) + (1+copyCount)*extraBitrate
 }
 
 // getCopyCount returns the number of earlier frames that each packet repeats.
@@ -146,6 +159,16 @@ func (a *Slots) getCopyCount(streamCount int) int {
 	}
 }
 
+// screenPriority exceeds that of every voice by more than ingest.LoudnessMargin.
+const screenPriority = 3 * ingest.VoicePriority
+
+func getPriority(now eventloop.Time, source *ingest.Microphone) float64 {
+	if source.IsScreen {
+		return screenPriority
+	}
+	return source.GetPriority(now)
+}
+
 // chooseSlot returns a slot for a source that has none, or -1 if the others are louder.
 func (a *Slots) chooseSlot(now eventloop.Time, source *ingest.Microphone) int {
 	isFull := a.countActive(now) >= min(max(int(a.link.Estimate.Scale(0.85)/StreamBitrate), 1), len(a.slots))
@@ -155,13 +178,13 @@ func (a *Slots) chooseSlot(now eventloop.Time, source *ingest.Microphone) int {
 		var score float64
 		switch {
 		case slot.source != nil && slot.source.IsAudible(now):
-			score = source.GetPriority(now) - slot.source.GetPriority(now) - ingest.LoudnessMargin
+			score = getPriority(now, source) - getPriority(now, slot.source) - ingest.LoudnessMargin
 		case isFull:
-		case a.video.GetSlotMember(index) == source.GetMemberID():
+		case a.video.GetSlotMember(index) == source.GetMemberID() && !source.IsScreen:
 			return index
 		default:
 			// The slot that has been idle longest displaces the least recent speaker's tile.
-			score = 2*ingest.VoicePriority + now.Sub(slot.timeline.SendTime).Seconds()
+			score = screenPriority + now.Sub(slot.timeline.SendTime).Seconds()
 		}
 		if score > bestScore {
 			best, bestScore = index, score
@@ -173,6 +196,9 @@ func (a *Slots) chooseSlot(now eventloop.Time, source *ingest.Microphone) int {
 // exceedsLink reports whether the active sources do not fit the estimate, and source has the lowest priority of them.
 // Its threshold is above that of chooseSlot, so that a source does not come and go.
 func (a *Slots) exceedsLink(now eventloop.Time, source *ingest.Microphone) bool {
+	if source.IsScreen {
+		return a.link.Estimate < screenStopEstimate || a.link.Estimate < screenStartEstimate && a.FindSlot(source) < 0
+	}
 	maxCount := max(int(a.link.Estimate/StreamBitrate), 1)
 	if maxCount >= len(a.slots) {
 		return false
@@ -246,7 +272,7 @@ func (a *Slots) sendFrame(now eventloop.Time, index int, f *ingest.AudioFrame) {
 	header := rtppacket.Header{
 		SSRC: a.client.Config.Epoch.GetAudioSSRC(index), Sequence: uint16(sequence), Timestamp: uint32(timestamp),
 		PayloadType: profile.PayloadTypeOpus, Marker: f.HasMarker || sequence == slot.firstSequence,
-		HasCSRC: true, CSRC: uint32(slot.source.GetMemberID()),
+		HasCSRC: true, CSRC: uint32(slot.source.GetMemberID()), IsScreenAudio: slot.source.IsScreen,
 	}
 	a.link.AddExtensions(now, &header)
 	a.link.AddCaptureExtension(now, &header, &slot.timeline)
