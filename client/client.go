@@ -28,6 +28,8 @@ type Options struct {
 	// URLs are the base URLs of gateways, such as https://calls.example.com. The client prefers the one that answers first.
 	URLs  []string
 	Token string
+	// ReturnToken is from Room.GetReturnToken. With it, Token may have expired.
+	ReturnToken string
 	// Name is the display name. A name in the token takes precedence.
 	Name string
 	// Publishing lists the sources that are on at the start.
@@ -129,7 +131,7 @@ func startRoom(options Options) (*Room, error) {
 
 func (r *Room) buildConfig(options Options) sdk.Config {
 	config := sdk.Config{
-		Token: options.Token, Name: options.Name, Publishing: options.Publishing,
+		Token: options.Token, ReturnToken: options.ReturnToken, Name: options.Name, Publishing: options.Publishing,
 		VideoSlots: options.VideoSlots, IsSignallingOnly: options.IsSignallingOnly,
 		Uplink: uplink.Config{Camera: options.Camera, Screen: options.Screen, Fallback: options.Fallback, HasCustomLayers: true},
 		Downlink: downlink.Config{

@@ -30,6 +30,12 @@ func (c *Connection) handleJoin(join *protocol.Join) *protocol.Error {
 		return err
 	}
 	refusal := period.CheckExpiry(now)
+	find := wire.AdminRequest{Action: wire.AdminFindJoin, Room: claims.Room, Identity: claims.Identity, RequestID: join.RequestID}
+	if refusal != nil && join.ReturnToken != "" {
+		if previous, err := g.config.Keyring.VerifyResumeToken(join.ReturnToken); err == nil && previous.Room == claims.Room {
+			find.PreviousID, find.PreviousRequestID = previous.MemberID, previous.RequestID
+		}
+	}
 	// A resume needs no admission: a member has one connection at a time, and would lose its call without it.
 	if refusal == nil && g.routedCount >= g.config.MaxConnections {
 		refusal = &protocol.Error{
@@ -40,7 +46,7 @@ func (c *Connection) handleJoin(join *protocol.Join) *protocol.Error {
 			refusal.RetryAfterMillis = redirectRetryMillis
 		}
 	}
-	if refusal != nil && (join.Attempt <= 1 || period.CheckExpiry(now.Add(-roster.Retention)) != nil) {
+	if refusal != nil && find.PreviousID == 0 && (join.Attempt <= 1 || period.CheckExpiry(now.Add(-roster.Retention)) != nil) {
 		return refusal
 	}
 	c.state = wire.Attach{Room: claims.Room, Attempt: join.Attempt, Member: newRecord(join, claims, period)}
@@ -49,8 +55,8 @@ func (c *Connection) handleJoin(join *protocol.Join) *protocol.Error {
 		c.enterRoute(claims.SizeHint)
 		return nil
 	}
-	// An earlier attempt may have committed while the token was valid and its gateway had capacity.
-	g.callOwner(wire.AdminRequest{Action: wire.AdminFindJoin, Room: claims.Room, Identity: claims.Identity, RequestID: join.RequestID}, func(reply wire.AdminReply) {
+	// An earlier attempt may have committed while the token was valid and its gateway had capacity, or the member may return.
+	g.callOwner(find, func(reply wire.AdminReply) {
 		switch {
 		case c.isClosed:
 		case reply.Error == nil:

@@ -27,7 +27,8 @@ const (
 	AdminDrain
 	AdminListTakeovers
 	AdminGetCoverage
-	// AdminFindJoin fails with ErrorNotFound unless the room has accepted the join with Identity and RequestID.
+	// AdminFindJoin fails with ErrorNotFound unless the room has accepted the join with Identity and RequestID,
+	// or the latest member of Identity in the present meeting has PreviousID and PreviousRequestID, and has timed out.
 	AdminFindJoin
 	// AdminCancelJoin removes the member of the join with Identity and RequestID, if there is one, and refuses its later attempts.
 	AdminCancelJoin
@@ -50,6 +51,9 @@ type AdminRequest struct {
 	Sources protocol.Publishing
 	// Identity is that of the member.
 	Identity, RequestID string
+	// PreviousID and PreviousRequestID are from the ReturnToken of an AdminFindJoin.
+	PreviousID        protocol.MemberID
+	PreviousRequestID string
 	// SearchText is that of AdminSearchCalls.
 	SearchText string
 	// WallTime is when the gateway received the request, so that a repeated AdminRemove revokes no later token.

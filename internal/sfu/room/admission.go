@@ -131,8 +131,25 @@ func (r *Room) findJoin(request *wire.AdminRequest, reply func(wire.AdminReply))
 	}
 	r.writer.StageHeader()
 	r.writer.RunAfterCommit(func() {
+		if r.mayReturn(request) {
+			reply(wire.AdminReply{})
+			return
+		}
 		reply(wire.AdminReply{
 			Error: &protocol.Error{Code: protocol.ErrorNotFound, Message: "the room has not accepted this join"},
 		})
 	})
+}
+
+// mayReturn reports whether request names the identity's latest member, which has timed out and has missed no end of the meeting.
+func (r *Room) mayReturn(request *wire.AdminRequest) bool {
+	staged := r.writer.Staged
+	if request.PreviousID == 0 || staged.FindIdentity(request.Identity) != 0 {
+		return false
+	}
+	leave := staged.FindIdentityLeave(request.Identity)
+	return leave != nil && leave.Reason == protocol.LeaveTimeout &&
+		leave.Record.ID == request.PreviousID && leave.Record.RequestID == request.PreviousRequestID &&
+		r.loop.GetWallTime().ToStandard().Sub(leave.Time.ToStandard()) < roster.Retention &&
+		staged.FindChangeAfter(leave.Version, func(change *roster.Change) bool { return change.Reason == protocol.LeaveRoomEnded }) == nil
 }
