@@ -198,3 +198,40 @@ for (const [pressMs, pauseMs] of [
     assert.equal(isAnnouncedOn(), false);
   });
 }
+
+test('the default device replaces an unplugged one without an Update, and keeps a mute by the application', async (context) => {
+  const { browser, local } = await joinRoom(context);
+  const getTrack = () => /** @type {any} */ (local.tracks.get('microphone')?.mediaStreamTrack);
+  await Promise.all([local.setMicrophoneEnabled(true, { deviceId: { exact: 'usb' } }), browser.finishCaptures()]);
+  const updateCount = browser.listUpdates().length;
+  getTrack().enabled = false;
+  getTrack().onended();
+  await browser.finishCaptures();
+  assert.deepEqual([getTrack().deviceId, getTrack().enabled], [undefined, false]);
+  assert.deepEqual([browser.listLiveKinds(), browser.listUpdates().length], [['audio'], updateCount]);
+  // A replacement that ends at once is not opened again and again.
+  getTrack().onended();
+  await browser.finishCaptures();
+  assert.deepEqual([local.isMicrophoneEnabled, browser.listLiveKinds()], [false, []]);
+});
+
+test('a source that is turned off while its device is being replaced stays off', async (context) => {
+  const { browser, local } = await joinRoom(context, 'camera');
+  /** @type {any} */ (local.tracks.get('camera')?.mediaStreamTrack).onended();
+  await Promise.resolve();
+  await Promise.all([local.setCameraEnabled(false), browser.finishCaptures()]);
+  assert.deepEqual([local.isCameraEnabled, browser.listLiveKinds()], [false, []]);
+});
+
+test("publishTrack refuses an unfit track, and no device takes the place of an application's track", async (context) => {
+  const { browser, local } = await joinRoom(context, 'camera');
+  /** @type {any} */
+  const track = { kind: 'video', readyState: 'live', stop: () => (track.readyState = 'ended') };
+  await assert.rejects(local.publishTrack('microphone', track), { code: 'bad-request', message: /live audio track/ });
+  await assert.rejects(local.publishTrack('camera', track, { audioTrack: track }), { message: /for a screen/ });
+  assert.equal((await local.publishTrack('camera', track))?.mediaStreamTrack, track);
+  track.onended();
+  await browser.finishCaptures();
+  assert.deepEqual([local.isCameraEnabled, browser.listLiveKinds(), track.readyState], [false, [], 'ended']);
+  await assert.rejects(local.publishTrack('camera', track), { code: 'bad-request', message: /ended video track/ });
+});

@@ -122,19 +122,14 @@ async function openSpeakerMenu(deviceIds) {
   return { outputs, menu, notices, room };
 }
 
-test('the page reports an unplugged speaker until startAudio selects the default one', async () => {
+test('the default speaker replaces an unplugged one, and the page says so', async () => {
   const { outputs, menu, notices, room } = await openSpeakerMenu(['built-in', 'headset']);
   assert.equal(menu.getSelectedText(), 'headset');
   await outputs.changeDevices(['built-in']);
-  assert.equal(menu.getSelectedText(), 'Disconnected');
-  assert.match(notices[0], /speaker was disconnected/);
-  assert.equal(room.canPlayAudio, false);
-
-  room.startAudio();
   await runPendingTasks();
   assert.equal(menu.getSelectedText(), 'built-in');
-  assert.deepEqual(notices.slice(1), ['']);
-  assert.equal(room.canPlayAudio, true);
+  assert.deepEqual(notices, ['Your speaker was disconnected, so the default one is in use.']);
+  assert.deepEqual([room.canPlayAudio, room.audioOutputDeviceId], [true, '']);
 });
 
 test('the menu does not select a saved speaker that is connected later and is not in use', async () => {

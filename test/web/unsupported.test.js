@@ -44,7 +44,7 @@ test('arguments that a browser would ignore are refused, and open no device', as
   const track = Object.create({ getSettings() {} });
   /** @type {[any, any, any, RegExp][]} */
   const cases = [
-    ['screen', true, { audio: true }, /cannot have audio/],
+    ['screen', true, { audio: { channelCount: 1 } }, /"audio"/],
     ['screen', true, { systemAudio: 'include' }, /"systemAudio"/],
     ['camera', true, track, /given track/],
     ['camera', track, undefined, /given track/],

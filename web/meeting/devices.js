@@ -9,7 +9,12 @@ import { getPreference, setPreference } from './preferences.js';
 const SOURCES_BY_KIND = { audioinput: 'microphone', videoinput: 'camera' };
 /** @type {Partial<Record<Source, string>>} */
 const KINDS_BY_SOURCE = { microphone: 'audioinput', camera: 'videoinput' };
-const UNPLUGGED_SPEAKER_MESSAGE = 'Your speaker was disconnected. Connect it again, or choose another in the settings.';
+
+/** @param {string} device */
+const describeDisconnection = (device) =>
+  `Your ${device} was disconnected. Turn it on again, or choose another in the settings.`;
+/** @param {string} device */
+const describeReplacement = (device) => `Your ${device} was disconnected, so the default one is in use.`;
 
 /** The device menus and the microphone, camera and screen buttons. Choices are kept for this browser. */
 export class Devices {
@@ -18,6 +23,8 @@ export class Devices {
   #room;
   #showNotice;
   #hasStartedJoin = false;
+  /** The output device that was chosen when audio stopped playing, or the empty string. */
+  #silentOutputId = '';
   #hadPublishRight = false;
   /**
    * The latest request for each source whose device has not opened yet. The source counts as on.
@@ -26,7 +33,6 @@ export class Devices {
   #startingRequests = new Map();
   /**
    * Why a source, or `audiooutput`, is not as the user has asked, until the next request for it.
-   * The key `speaker` is present while the output device is unplugged.
    * @type {Map<string, string>}
    */
   #problems = new Map();
@@ -59,7 +65,7 @@ export class Devices {
     room
       .on('localTrackChanged', (source, track) => this.#handleTrackChange(source, track?.mediaStreamTrack))
       .on('mutedByServer', (source) => this.#handleMute(source))
-      .on('audioPlaybackChanged', () => this.#render())
+      .on('audioPlaybackChanged', () => this.#handlePlaybackChange())
       .on('localParticipantUpdated', () => this.#renderButtons())
       .on('connectionStateChanged', () => {
         this.#hasStartedJoin = true;
@@ -112,7 +118,11 @@ export class Devices {
     this.#clearProblem(source);
     void this.#render();
     try {
-      const constraints = isEnabled && kind ? { deviceId: await getDeviceConstraint(kind) } : undefined;
+      const constraints = !isEnabled
+        ? undefined
+        : kind
+          ? { deviceId: await getDeviceConstraint(kind) }
+          : { audio: true };
       if (!isEnabled || isLatest()) await local.setSourceEnabled(source, isEnabled, constraints);
     } catch (error) {
       if (isLatest()) this.#reportProblem(source, describeCaptureError(source, error));
@@ -143,7 +153,8 @@ export class Devices {
   #handleTrackChange(source, track) {
     // A screen's track ends when the user stops sharing through the browser's own control.
     if (source !== 'screen') {
-      const message = `Your ${source} was disconnected. Turn it on again, or choose another in the settings.`;
+      const message = describeDisconnection(source);
+      if (track && this.#problems.get(source) === message) this.#reportProblem(source, describeReplacement(source));
       track?.addEventListener('ended', () => this.#reportProblem(source, message));
     }
     void this.#render();
@@ -214,23 +225,16 @@ export class Devices {
         ...devices.map(({ label, deviceId }) => new Option(label, deviceId, false, deviceId === selectedId)),
       );
       menu.parentElement?.toggleAttribute('hidden', devices.length === 0);
-      if (!source) this.#renderUnpluggedSpeaker(menu, devices);
     }
   }
 
-  /**
-   * @param {HTMLSelectElement} menu
-   * @param {MediaDeviceInfo[]} devices The output devices in `menu`.
-   */
-  #renderUnpluggedSpeaker(menu, devices) {
-    const { audioOutputDeviceId: outputId, canPlayAudio } = this.#room;
-    if (canPlayAudio || !outputId || devices.some(({ deviceId }) => deviceId === outputId)) {
-      this.#clearProblem('speaker');
-      return;
-    }
-    // Without this option the menu selects its first device, and choosing that device fires no `change`.
-    menu.append(Object.assign(new Option('Disconnected', outputId, false, true), { disabled: true }));
-    if (!this.#problems.has('speaker')) this.#reportProblem('speaker', UNPLUGGED_SPEAKER_MESSAGE);
+  /** Reports that the SDK has left an unplugged output device. */
+  #handlePlaybackChange() {
+    const { audioOutputDeviceId, canPlayAudio } = this.#room;
+    if (canPlayAudio && this.#silentOutputId && !audioOutputDeviceId)
+      this.#reportProblem('audiooutput', describeReplacement('speaker'));
+    this.#silentOutputId = canPlayAudio ? '' : audioOutputDeviceId;
+    void this.#render();
   }
 }
 

@@ -118,3 +118,29 @@ export function formatInvitationLink(token) {
   address.hash = String(new URLSearchParams({ token, ...(gateways && { gateways }) }));
   return address.href;
 }
+
+/**
+ * Keeps the proof that lets "Join again" use a link that has expired during a sleep, for this tab.
+ * @param {MeetingLink} link
+ * @param {string | undefined} returnToken
+ */
+export function setReturnToken({ token }, returnToken) {
+  try {
+    sessionStorage.setItem('return', JSON.stringify({ token, returnToken }));
+  } catch {
+    // A browser may refuse all storage. The link then works only until it expires.
+  }
+}
+
+/**
+ * @param {MeetingLink} link
+ * @returns {string | undefined}
+ */
+export function getReturnToken(link) {
+  try {
+    const { token, returnToken } = JSON.parse(sessionStorage.getItem('return') ?? '{}');
+    return token === link.token ? returnToken : undefined;
+  } catch {
+    return undefined;
+  }
+}

@@ -4,7 +4,14 @@ import { Room, SteadycallError } from '../sdk/index.js';
 import { showCall, showCallError } from './call.js';
 import { Devices } from './devices.js';
 import { getElement, setText, setVisible, showScreen } from './dom.js';
-import { checkExpiry, findReachableAddress, importDisabledSources, parseMeetingLink } from './link.js';
+import {
+  checkExpiry,
+  findReachableAddress,
+  getReturnToken,
+  importDisabledSources,
+  parseMeetingLink,
+  setReturnToken,
+} from './link.js';
 import { END_MESSAGES, TOKEN_ADVICE } from './messages.js';
 import { runPrejoin } from './prejoin.js';
 import { waitForAdmission } from './waiting.js';
@@ -36,8 +43,10 @@ async function runMeeting() {
     else showCallError(message, 'devices');
   });
   getElement('#prejoin-devices', HTMLElement).append(devices.element);
+  const returnToken = getReturnToken(link);
   void checkExpiry(link).then((hasExpired) => {
-    if (hasExpired) setText('#prejoin-error', `${END_MESSAGES['token-expired']}. ${TOKEN_ADVICE['token-expired']}`);
+    if (hasExpired && !returnToken)
+      setText('#prejoin-error', `${END_MESSAGES['token-expired']}. ${TOKEN_ADVICE['token-expired']}`);
     else if (link.canPublish) void devices.restoreChoices();
   });
 
@@ -46,7 +55,8 @@ async function runMeeting() {
   room.on('disconnected', (reason) =>
     showEnd(END_MESSAGES[reason] ?? `You were disconnected (${reason})`, '', reason !== 'removed'),
   );
-  await room.connect(link.gatewayUrls, link.token, { name, videoCodec: link.videoCodec });
+  room.on('disconnected', () => setReturnToken(link, room.returnToken));
+  await room.connect(link.gatewayUrls, link.token, { name, videoCodec: link.videoCodec, returnToken });
   const leaveCall = () => {
     showEnd('Leaving the meeting…', '', false);
     void room.disconnect();

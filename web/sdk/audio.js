@@ -26,6 +26,27 @@ export class AudioPlayer {
     return this.#elements[0].sinkId ?? '';
   }
 
+  /** The slots' tracks. */
+  get tracks() {
+    return this.#receivers.map(({ track }) => track);
+  }
+
+  /** The elements go on playing, because Chromium decodes a remote track only for an element.
+   * @param {boolean} isMuted */
+  setMuted(isMuted) {
+    for (const element of this.#elements) element.muted = isMuted;
+  }
+
+  /** Returns whose sound each slot has played last, within 10 s. A second CSRC of 0 marks the sound of a screen. */
+  listSources() {
+    return this.#receivers.map((receiver) => {
+      const entries = receiver.getContributingSources();
+      const latestTime = Math.max(...entries.map(({ timestamp }) => timestamp));
+      const ids = entries.filter(({ timestamp }) => timestamp === latestTime).map(({ source }) => source);
+      return { track: receiver.track, memberId: Math.max(0, ...ids), isScreen: ids.includes(0) };
+    });
+  }
+
   get #isOutputUnplugged() {
     return this.outputDeviceId === this.#unpluggedDeviceId;
   }

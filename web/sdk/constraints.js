@@ -1,5 +1,6 @@
 /** @import { Source } from './protocol.js' */
 import { SteadycallError } from './errors.js';
+import { SOURCES } from './protocol.js';
 
 /** Options of getDisplayMedia itself. A browser would ignore them as unknown constraints. */
 const DISPLAY_OPTION_NAMES = [
@@ -27,12 +28,12 @@ const isMedia = (value) => ['getSettings', 'getTracks', 'mediaStreamTrack'].some
 function findProblem(source, isEnabled, constraints) {
   const entries = Object.entries(constraints ?? {});
   if ([isEnabled, constraints, ...entries.map(([, value]) => value)].some(isMedia))
-    return `the SDK captures the ${source} itself, and cannot publish a given track or stream`;
+    return `this method captures the ${source} itself; use publishTrack for a given track or stream`;
   if (constraints && (typeof constraints !== 'object' || Array.isArray(constraints)))
     return `constraints is ${JSON.stringify(constraints)}, expected a MediaTrackConstraints object`;
   const ownKind = source === 'microphone' ? 'audio' : 'video';
   for (const [name, value] of entries.filter(([, value]) => value !== undefined)) {
-    if (name === 'audio' && value && source === 'screen') return 'a screen share cannot have audio';
+    if (name === 'audio' && typeof value === 'boolean' && source === 'screen') continue;
     const isKindOption = ['audio', 'video'].includes(name) && value !== (name === ownKind);
     if (isKindOption || DISPLAY_OPTION_NAMES.includes(name))
       return `"${name}" is not a constraint of the ${source}'s track; pass MediaTrackConstraints, such as { deviceId }`;
@@ -49,4 +50,31 @@ function findProblem(source, isEnabled, constraints) {
 export function checkCaptureArguments(source, isEnabled, constraints) {
   const problem = findProblem(source, isEnabled, constraints);
   if (problem) throw new SteadycallError('bad-request', problem);
+}
+
+/**
+ * Throws unless the arguments of publishTrack are live tracks of the kinds that source needs.
+ * @param {Source} source
+ * @param {MediaStreamTrack} track
+ * @param {MediaStreamTrack | undefined} audioTrack
+ */
+export function checkPublishedTracks(source, track, audioTrack) {
+  if (!SOURCES.includes(source))
+    throw new SteadycallError('bad-request', `source is ${String(source)}, expected one of ${SOURCES.join(', ')}`);
+  checkTrack('track', track, source === 'microphone' ? 'audio' : 'video');
+  if (audioTrack === undefined) return;
+  if (source !== 'screen') throw new SteadycallError('bad-request', `audioTrack is for a screen, not the ${source}`);
+  checkTrack('audioTrack', audioTrack, 'audio');
+}
+
+/**
+ * @param {string} name
+ * @param {unknown} track
+ * @param {string} expectedKind
+ */
+function checkTrack(name, track, expectedKind) {
+  const { kind, readyState } = Object(track);
+  if (kind === expectedKind && readyState === 'live') return;
+  const actual = kind && readyState ? `a ${readyState} ${kind} track` : 'no MediaStreamTrack';
+  throw new SteadycallError('bad-request', `${name} is ${actual}, expected a live ${expectedKind} track`);
 }

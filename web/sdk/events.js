@@ -43,6 +43,7 @@
  *   activeSpeakersChanged: [speakers: Participant[], dominantSpeaker: Participant | undefined],
  *   dataReceived: [message: DataMessage],
  *   dataLost: [],
+ *   audioTracksChanged: [tracks: MediaStreamTrack[]],
  *   audioPlaybackChanged: [canPlayAudio: boolean],
  *   error: [error: SteadycallError],
  * }} RoomEvents

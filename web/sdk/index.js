@@ -4,6 +4,7 @@ export { Participant, RemoteParticipant } from './participant.js';
 export { Room } from './room.js';
 export { LocalTrack, RemoteVideoTrack, Track } from './track.js';
 
+/** @typedef {import('./capture.js').CaptureConstraints} CaptureConstraints */
 /** @typedef {import('./commands.js').Enforcement} Enforcement */
 /** @typedef {import('./encodings.js').VideoCodec} VideoCodec */
 /** @typedef {import('./errors.js').ErrorCode} ErrorCode */

@@ -1,11 +1,13 @@
+/** @import { Capture, CaptureConstraints } from './capture.js' */
 /** @import { Rights, Source } from './protocol.js' */
-import { checkCaptureArguments } from './constraints.js';
+import { captureSource } from './capture.js';
+import { checkCaptureArguments, checkPublishedTracks } from './constraints.js';
 import { SteadycallError } from './errors.js';
 import { Participant } from './participant.js';
 import { SOURCES } from './protocol.js';
 import { LocalTrack } from './track.js';
 
-/** @type {Record<Source, MediaTrackConstraints>} */
+/** @type {Record<Source, CaptureConstraints>} */
 const DEFAULT_CONSTRAINTS = {
   microphone: { echoCancellation: true, noiseSuppression: true, autoGainControl: true },
   camera: { width: 1280, height: 720, frameRate: 30, facingMode: 'user' },
@@ -13,25 +15,8 @@ const DEFAULT_CONSTRAINTS = {
 };
 /** getDisplayMedia answers `exact` and `min` with a TypeError. */
 const CONSTRAINT_ERROR_NAMES = ['OverconstrainedError', 'TypeError'];
-
-/**
- * @param {Source} source
- * @param {MediaTrackConstraints} constraints
- */
-async function captureTrack(source, constraints) {
-  if (!navigator.mediaDevices) {
-    throw new SteadycallError(
-      'forbidden',
-      `capturing the ${source} needs a page on https or localhost, not ${location.origin}`,
-    );
-  }
-  const stream = await (source === 'screen'
-    ? navigator.mediaDevices.getDisplayMedia({ video: constraints })
-    : navigator.mediaDevices.getUserMedia({ [source === 'camera' ? 'video' : 'audio']: constraints }));
-  const [track] = stream.getTracks();
-  if (source === 'screen') track.contentHint = 'detail';
-  return track;
-}
+/** A replacement for an unplugged device that ends sooner is not replaced in turn. */
+const MIN_REPLACEMENT_LIFETIME_MS = 2000;
 
 /** This client's member. Its sources can be enabled before `Room.connect`, for a preview. */
 export class LocalParticipant extends Participant {
@@ -45,6 +30,11 @@ export class LocalParticipant extends Participant {
    * @type {Map<Source, LocalTrack>}
    */
   tracks = new Map();
+  /**
+   * The sound that is shared with the screen. The user may have declined it, and a browser may not offer it.
+   * @type {MediaStreamTrack | undefined}
+   */
+  screenAudioTrack;
   #constraints = structuredClone(DEFAULT_CONSTRAINTS);
   /** `#constraints` as of each source's latest successful capture. A disabling or cancelled call adds untested ones. */
   #testedConstraints = { ...DEFAULT_CONSTRAINTS };
@@ -75,7 +65,7 @@ export class LocalParticipant extends Participant {
   /**
    * Opens or releases the microphone.
    * @param {boolean} isEnabled
-   * @param {MediaTrackConstraints} [constraints] Kept for later calls. Changes an enabled source at once.
+   * @param {CaptureConstraints} [constraints] Kept for later calls. Changes an enabled source at once.
    */
   setMicrophoneEnabled(isEnabled, constraints) {
     return this.setSourceEnabled('microphone', isEnabled, constraints);
@@ -84,7 +74,7 @@ export class LocalParticipant extends Participant {
   /**
    * Opens or releases the camera.
    * @param {boolean} isEnabled
-   * @param {MediaTrackConstraints} [constraints] Kept for later calls. Changes an enabled source at once.
+   * @param {CaptureConstraints} [constraints] Kept for later calls. Changes an enabled source at once.
    */
   setCameraEnabled(isEnabled, constraints) {
     return this.setSourceEnabled('camera', isEnabled, constraints);
@@ -92,8 +82,9 @@ export class LocalParticipant extends Participant {
 
   /**
    * Starts or stops sharing a screen, which the user picks. Starting needs a user gesture.
+   * With `{ audio: true }`, the user can share its sound too.
    * @param {boolean} isEnabled
-   * @param {MediaTrackConstraints} [constraints]
+   * @param {CaptureConstraints} [constraints]
    */
   setScreenShareEnabled(isEnabled, constraints) {
     return this.setSourceEnabled('screen', isEnabled, constraints);
@@ -104,7 +95,7 @@ export class LocalParticipant extends Participant {
    * A capture error rejects, discards `constraints` and leaves the source disabled.
    * @param {Source} source
    * @param {boolean} isEnabled
-   * @param {MediaTrackConstraints} [constraints]
+   * @param {CaptureConstraints} [constraints]
    * @returns {Promise<LocalTrack | undefined>}
    */
   async setSourceEnabled(source, isEnabled, constraints) {
@@ -114,6 +105,33 @@ export class LocalParticipant extends Participant {
       Object.assign(this.#constraints[source], constraints);
       return undefined;
     }
+    const request = this.#addRequest(source);
+    return this.#enqueueChange(source, async () => {
+      if (this.#requests.has(source) && (constraints || !this.tracks.has(source)))
+        await this.#openDevice(source, request, constraints);
+      Object.assign(this.#constraints[source], constraints);
+    });
+  }
+
+  /**
+   * Turns a source on with a track of the application, such as a blurred camera, in place of any earlier one.
+   * The SDK stops the track when the source is turned off or replaced, so pass a clone of one that must go on.
+   * @param {Source} source
+   * @param {MediaStreamTrack} track
+   * @param {{audioTrack?: MediaStreamTrack}} [options] `audioTrack` is the sound of a screen.
+   * @returns {Promise<LocalTrack | undefined>}
+   */
+  async publishTrack(source, track, { audioTrack } = {}) {
+    checkPublishedTracks(source, track, audioTrack);
+    this.#addRequest(source);
+    return this.#enqueueChange(source, () => this.#acceptCapture(source, { track, audioTrack }));
+  }
+
+  /**
+   * Records that the application wants source on, or throws if it cannot be.
+   * @param {Source} source
+   */
+  #addRequest(source) {
     if (this.#isClosed)
       throw new SteadycallError('disconnected', `the ${source} cannot start after the room has ended`);
     if (!this.rights.publish) throw new SteadycallError('forbidden', 'the token lacks the right to publish');
@@ -122,13 +140,20 @@ export class LocalParticipant extends Participant {
     if (!this.#requests.has(source)) this.#handleRequest(source);
     const request = Symbol(source);
     this.#requests.set(source, request);
-    const change = async () => {
-      if (this.#requests.has(source) && (constraints || !this.tracks.has(source)))
-        await this.#openDevice(source, request, constraints);
-      Object.assign(this.#constraints[source], constraints);
+    return request;
+  }
+
+  /**
+   * Runs change after the source's earlier ones, and resolves to the source's track.
+   * @param {Source} source
+   * @param {() => unknown} change
+   */
+  #enqueueChange(source, change) {
+    const runChange = async () => {
+      await change();
       return this.tracks.get(source);
     };
-    const result = (this.#operations.get(source) ?? Promise.resolve()).then(change, change);
+    const result = (this.#operations.get(source) ?? Promise.resolve()).then(runChange, runChange);
     this.#operations.set(source, result);
     return result;
   }
@@ -155,27 +180,45 @@ export class LocalParticipant extends Participant {
   /**
    * @param {Source} source
    * @param {symbol} request
-   * @param {MediaTrackConstraints} [constraints]
+   * @param {CaptureConstraints} [constraints]
+   * @param {boolean} isReplacement The previous device was unplugged.
    */
-  async #openDevice(source, request, constraints) {
+  async #openDevice(source, request, constraints, isReplacement = false) {
     // Phones cannot open a second camera, nor Firefox a second microphone, while the first is open.
-    this.tracks.get(source)?.mediaStreamTrack?.stop();
-    let track;
+    const previous = this.tracks.get(source)?.mediaStreamTrack;
+    previous?.stop();
+    let capture;
     try {
-      track = await this.#captureWithKeptConstraints(source, constraints);
+      capture = await this.#captureWithKeptConstraints(source, constraints);
     } catch (error) {
       if (this.#requests.get(source) === request) this.#requests.delete(source);
       if (this.#removeTrack(source)) this.#handleChange(source);
       throw error;
     }
-    if (this.#requests.has(source)) this.#setTrack(source, track);
-    else track.stop();
+    // An application may have muted the track itself.
+    if (isReplacement && previous) capture.track.enabled = previous.enabled;
+    const replacementTime = performance.now() + (isReplacement ? MIN_REPLACEMENT_LIFETIME_MS : 0);
+    this.#acceptCapture(source, capture, source === 'screen' ? Infinity : replacementTime);
+  }
+
+  /**
+   * Opens the default device in place of the one whose track has ended. A failure turns the source off.
+   * @param {Source} source
+   * @param {MediaStreamTrack} track
+   */
+  #replaceDevice(source, track) {
+    const change = () => {
+      const request = this.#requests.get(source);
+      const isCurrent = this.tracks.get(source)?.mediaStreamTrack === track;
+      return request && isCurrent && this.#openDevice(source, request, { deviceId: undefined }, true);
+    };
+    this.#enqueueChange(source, change).catch(() => {});
   }
 
   /**
    * Omits what earlier calls have kept if it cannot be satisfied: an unplugged device, untested constraints, or both.
    * @param {Source} source
-   * @param {MediaTrackConstraints} [constraints]
+   * @param {CaptureConstraints} [constraints]
    */
   async #captureWithKeptConstraints(source, constraints) {
     /** @type {Map<string, unknown>} */
@@ -185,10 +228,10 @@ export class LocalParticipant extends Participant {
         const attempt = { ...kept, ...constraints, deviceId };
         if (errorsByAttempt.has(JSON.stringify(attempt))) continue;
         try {
-          const track = await captureTrack(source, attempt);
+          const capture = await captureSource(source, attempt);
           if (kept === this.#testedConstraints[source]) this.#constraints[source] = { ...kept };
           this.#testedConstraints[source] = { ...kept, ...constraints };
-          return track;
+          return capture;
         } catch (error) {
           if (!CONSTRAINT_ERROR_NAMES.includes(Object(error).name) || !this.#requests.has(source)) throw error;
           errorsByAttempt.set(JSON.stringify(attempt), error);
@@ -199,17 +242,34 @@ export class LocalParticipant extends Participant {
   }
 
   /**
+   * Publishes capture, or stops it if the source has been turned off meanwhile.
    * @param {Source} source
-   * @param {MediaStreamTrack} mediaStreamTrack
+   * @param {Capture} capture
+   * @param {number} replacementTime From then on, the default device replaces the track if that ends.
    */
-  #setTrack(source, mediaStreamTrack) {
+  #acceptCapture(source, { track: mediaStreamTrack, audioTrack }, replacementTime = Infinity) {
+    if (!this.#requests.has(source)) {
+      for (const discarded of [mediaStreamTrack, audioTrack]) discarded?.stop();
+      return;
+    }
     // The device was unplugged, or the user stopped sharing through the browser's own control.
-    mediaStreamTrack.onended = () => this.disableSources([source]);
+    mediaStreamTrack.onended = () =>
+      performance.now() >= replacementTime
+        ? this.#replaceDevice(source, mediaStreamTrack)
+        : this.disableSources([source]);
+    if (source === 'screen') this.#setScreenAudio(audioTrack);
     const track = this.tracks.get(source);
+    if (track?.mediaStreamTrack !== mediaStreamTrack) track?.mediaStreamTrack?.stop();
     if (track) track.setMediaStreamTrack(mediaStreamTrack);
     else this.tracks.set(source, new LocalTrack(source, mediaStreamTrack));
     this.publishing = { ...this.publishing, [source]: true };
     this.#handleChange(source);
+  }
+
+  /** @param {MediaStreamTrack | undefined} track */
+  #setScreenAudio(track) {
+    if (this.screenAudioTrack !== track) this.screenAudioTrack?.stop();
+    this.screenAudioTrack = track;
   }
 
   /**
@@ -220,6 +280,7 @@ export class LocalParticipant extends Participant {
     const track = this.tracks.get(source);
     track?.mediaStreamTrack?.stop();
     track?.detach();
+    if (source === 'screen') this.#setScreenAudio(undefined);
     this.publishing = { ...this.publishing, [source]: false };
     return this.tracks.delete(source);
   }

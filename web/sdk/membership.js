@@ -58,7 +58,7 @@ export class Membership {
 
   /**
    * @param {string[]} gatewayUrls
-   * @param {{token: string, name?: string, videoSlots?: number}} request
+   * @param {{token: string, name?: string, videoSlots?: number, returnToken?: string}} request
    * @param {MembershipHandler} handler
    */
   constructor(gatewayUrls, request, handler) {
@@ -99,6 +99,10 @@ export class Membership {
    */
   recordSourceRequest(source) {
     this.#announcer.recordRequest(source, this.#roster.version);
+  }
+
+  get resumeToken() {
+    return this.#resumeToken;
   }
 
   get isLeaving() {

@@ -126,7 +126,7 @@ export const BEACON_STREAM_ID = 'beacon';
 
 /**
  * @typedef {object} ClientMessage
- * @property {{token: string, requestId: string, attempt: number, name?: string, publishing: Publishing,
+ * @property {{token: string, returnToken?: string, requestId: string, attempt: number, name?: string, publishing: Publishing,
  *   videoSlots?: number, acceptsFragments: boolean, acceptsBeacon: boolean, acceptsFallback?: boolean}} [join]
  * @property {{resumeToken: string, attempt: number, rosterVersion: number, sessionId: number, dataIndex: number,
  *   acceptsFragments: boolean, acceptsBeacon: boolean, acceptsFallback?: boolean}} [resume]

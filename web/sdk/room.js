@@ -36,6 +36,7 @@ const FIRST_PACKET_TIMEOUT_MS = 5000;
  * @property {string} [name] The display name, unless the token has one.
  * @property {VideoCodec} [videoCodec] The camera's codec, VP8 by default. VP8 substitutes if this browser or a subscriber lacks it.
  * @property {number} [videoSlots] How many videos can play at once: 18 by default, 32 at most.
+ * @property {string} [returnToken] That of the previous Room.
  * @property {number} [timeoutMs] How long to retry while the cluster is unreachable or full: 30,000 by default, or Infinity.
  */
 
@@ -80,14 +81,20 @@ export class Room extends RoomCommands {
     this,
     () => this.#audio.setCanPlay(false),
   );
-  #audio = new AudioPlayer((canPlay) => this.emit('audioPlaybackChanged', canPlay));
+  /** @type {AudioPlayer} */
+  #audio = new AudioPlayer((canPlay) => {
+    this.emit('audioPlaybackChanged', canPlay);
+    this.#audio.replaceUnpluggedDevice();
+  });
   #media = new MediaSupervisor({
     send: this.#send,
     getLocalTrack: (source) => this.localParticipant.tracks.get(source)?.mediaStreamTrack ?? null,
+    getScreenAudioTrack: () => this.localParticipant.screenAudioTrack ?? null,
     prepareConnection: (connection, layout) => this.#members.slotRouter.prepareConnection(connection, layout),
     handleReceivers: (audio, video) => {
       this.#audio.setReceivers(audio);
       this.#members.slotRouter.setReceivers(video);
+      this.emit('audioTracksChanged', this.audioTracks);
     },
     handleAddedSlots: (video) => this.#members.slotRouter.setReceivers(video),
     countRemoteVideos: () => this.#members.videoCount,
@@ -112,6 +119,8 @@ export class Room extends RoomCommands {
   /** @type {PromiseWithResolvers<void>} */
   #ended = Promise.withResolvers();
   #hasEnded = false;
+  /** @type {string | undefined} */
+  #returnToken;
   /** The room leaves because the browser has refused to create a peer connection. */
   #isUnsupported = false;
   /** @param {Event} event */
@@ -137,7 +146,17 @@ export class Room extends RoomCommands {
     return this.#members.participants;
   }
 
-  /** False while the browser blocks audio or the chosen output device is unplugged. See `startAudio`. */
+  /** The three tracks that carry the loudest members and the sound of a screen. Each new media session replaces them. */
+  get audioTracks() {
+    return this.#audio.tracks;
+  }
+
+  /** After a disconnection by `timeout`, it lets a new Room connect for about 10 minutes although the token has expired. */
+  get returnToken() {
+    return this.#returnToken;
+  }
+
+  /** False while the browser blocks audio, or until the default output device has replaced an unplugged one. See `startAudio`. */
   get canPlayAudio() {
     return this.#audio.canPlay;
   }
@@ -153,7 +172,11 @@ export class Room extends RoomCommands {
    * @param {string} token
    * @param {ConnectOptions} [options]
    */
-  async connect(url, token, { timeoutMs = DEFAULT_CONNECT_TIMEOUT_MS, name, videoCodec = 'vp8', videoSlots } = {}) {
+  async connect(
+    url,
+    token,
+    { timeoutMs = DEFAULT_CONNECT_TIMEOUT_MS, name, videoCodec = 'vp8', videoSlots, returnToken } = {},
+  ) {
     if (this.#membership || this.#hasEnded)
       throw new SteadycallError('bad-request', 'a Room connects only once; create a new Room');
     if (!VIDEO_CODECS.includes(videoCodec))
@@ -168,7 +191,7 @@ export class Room extends RoomCommands {
     );
     this.#membership = new Membership(
       [url].flat(),
-      { token, name, videoSlots },
+      { token, name, videoSlots, returnToken },
       {
         getPublishing: () => this.localParticipant.publishing,
         getSessionState: () => this.#media.sessionState,
@@ -283,6 +306,22 @@ export class Room extends RoomCommands {
     this.#audio.startPlayback();
     for (const { videoTracks } of this.remoteParticipants.values())
       videoTracks.forEach((track) => track.startPlayback());
+  }
+
+  /**
+   * Returns whose sound each of `audioTracks` has carried last, within 10 s. That changes whenever another member speaks.
+   * @returns {{track: MediaStreamTrack, participant: RemoteParticipant, source: 'microphone' | 'screen'}[]}
+   */
+  getAudioSources() {
+    return this.#audio.listSources().flatMap(({ track, memberId, isScreen }) => {
+      const participant = this.remoteParticipants.get(memberId);
+      return participant ? { track, participant, source: isScreen ? 'screen' : 'microphone' } : [];
+    });
+  }
+
+  /** @param {boolean} isMuted Silences the SDK's playback, for an application that plays `audioTracks` itself. */
+  setPlaybackMuted(isMuted) {
+    this.#audio.setMuted(isMuted);
   }
 
   /** @param {string} deviceId An `audiooutput` device from `enumerateDevices`. */
@@ -477,6 +516,7 @@ export class Room extends RoomCommands {
   #end(reason, error) {
     if (this.#hasEnded) return;
     this.#hasEnded = true;
+    if (reason === 'timeout') this.#returnToken = this.#membership?.resumeToken || undefined;
     const previousState = this.state;
     this.#membership?.commands.close(reason);
     for (const part of [this.#membership, this.#media, this.#members, this.#audio, this.#playback]) part?.close();

@@ -55,6 +55,14 @@ export function acceptAudioNack(answerSdp) {
 }
 
 /**
+ * Asks for stereo in an answer. Chromium otherwise decodes the sound of a screen as mono. Firefox asks by itself.
+ * @param {string} answerSdp
+ */
+export function acceptStereo(answerSdp) {
+  return answerSdp.replace(/^a=fmtp:111 (?!.*stereo=1).*/gm, '$&;stereo=1');
+}
+
+/**
  * Declines the dependency descriptor. With it, Chromium omits the VP8 payload descriptor's layer fields.
  * @param {string} offerSdp
  */

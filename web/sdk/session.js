@@ -5,6 +5,7 @@ import { getSlotIndex, parseLayout } from './layout.js';
 import { AUDIO_SLOT_COUNT, BEACON_STREAM_ID, FIRST_AUDIO_SLOT_INDEX } from './protocol.js';
 import {
   acceptAudioNack,
+  acceptStereo,
   addScreenAudioSection,
   expandFragment,
   extractCandidates,
@@ -382,7 +383,9 @@ export class MediaSession {
   async #negotiate(offerSdp) {
     const { connection } = this;
     const senders = connection.getSenders();
-    const filteredSdp = this.#sectionFilter.filterOffer(this.#screenAudioMid ? addScreenAudioSection(offerSdp) : offerSdp);
+    const filteredSdp = this.#sectionFilter.filterOffer(
+      this.#screenAudioMid ? addScreenAudioSection(offerSdp) : offerSdp,
+    );
     this.#appliedSdp = offerSdp;
     const sdp = markPausedLayers(
       raisePriorities(this.#isPassive ? requestPassiveRole(filteredSdp) : filteredSdp, this.#priorityOffset),
@@ -399,8 +402,8 @@ export class MediaSession {
     const screenAudio = this.#screenAudioMid && this.#screenAudioUplink;
     if (screenAudio) screenAudio.direction = 'sendonly';
     const answerSdp = (await connection.createAnswer()).sdp ?? '';
-    // A browser may forbid the edit. The call then has no audio retransmission.
-    return this.#applyAnswer(acceptAudioNack(answerSdp)).catch((error) => {
+    // A browser may forbid the edit. The call then has no audio retransmission and no stereo.
+    return this.#applyAnswer(acceptStereo(acceptAudioNack(answerSdp))).catch((error) => {
       if (error.name !== 'InvalidModificationError') throw error;
       return this.#applyAnswer(answerSdp);
     });

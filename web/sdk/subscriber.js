@@ -13,19 +13,29 @@ const BURST_UNITS = 30;
 const HEIGHT_STEP = 90;
 /** Pixels by which a picture may exceed a step, since a scaled layer's aspect ratio is inexact. */
 const HEIGHT_TOLERANCE = 4;
+/** A denser display gains little from a larger layer, and is usually a phone's. */
+const MAX_PIXEL_RATIO = 2;
 /** The protocol's limit on tiles. The server reports those beyond the video slots as paused. */
 const MAX_TILE_COUNT = 256;
-/** No event reports that an element has moved to another window. Its video can pause for this long after a move. */
+/** No event reports that an element has moved to another window or display. Its video can pause for this long after a move. */
 const DOCUMENT_POLL_INTERVAL_MS = 1000;
 /** From inside a shadow root, none of these reaches the document. */
 const ELEMENT_EVENTS = ['resize', 'enterpictureinpicture', 'leavepictureinpicture'];
 
+/** @param {Document} document */
+function getPixelRatio({ defaultView }) {
+  return Math.min(defaultView?.devicePixelRatio || 1, MAX_PIXEL_RATIO);
+}
+
 /**
- * Returns the shorter side of the displayed picture, by which the server compares layers.
+ * Returns the shorter side of the displayed picture in device pixels, by which the server compares layers.
  * It is at least that of a 16:9 picture, which is assumed until the first frame.
  * @param {HTMLVideoElement} element
  */
-function getRequiredHeight({ clientWidth, clientHeight, videoWidth, videoHeight }) {
+function getRequiredHeight(element) {
+  const { videoWidth, videoHeight } = element;
+  const pixelRatio = getPixelRatio(element.ownerDocument);
+  const [clientWidth, clientHeight] = [element.clientWidth * pixelRatio, element.clientHeight * pixelRatio];
   const widescreenHeight = Math.min(clientHeight, (clientWidth * 9) / 16);
   if (!videoWidth || !videoHeight) return widescreenHeight;
   const scale = Math.min(clientWidth / videoWidth, clientHeight / videoHeight);
@@ -47,6 +57,7 @@ class ElementWatcher {
     this.#element = element;
     this.track = track;
     this.document = element.ownerDocument;
+    this.pixelRatio = getPixelRatio(this.document);
     const { signal } = this.#abortController;
     const { ResizeObserver, IntersectionObserver } = this.document.defaultView ?? window;
     const intersectionObserver = new IntersectionObserver((entries) => {
@@ -177,8 +188,9 @@ export class Subscriber {
   }
 
   #followMovedElements() {
-    for (const [element, { document, track }] of this.#elements) {
-      if (element.ownerDocument !== document) this.#watchElement(element, track);
+    for (const [element, { document, pixelRatio, track }] of this.#elements) {
+      if (element.ownerDocument !== document || getPixelRatio(document) !== pixelRatio)
+        this.#watchElement(element, track);
     }
     if (this.#hasStaleFallback) this.#scheduleUpdate();
   }

@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,15 +11,12 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-// joinWithExpiredToken joins with the access token of previous, and returns the new client once it has an answer.
-func joinWithExpiredToken(c *controltest.Cluster, previous *controltest.Client, returnToken string) *controltest.Client {
-	client := c.NewClient(previous.Claims.Room)
-	client.IsOffline, client.Join.ReturnToken = true, returnToken
-	// The connection of Start is dropped, so only the next one carries a token.
-	client.Start().Join.Token = previous.Join.Token
-	client.IsOffline = false
-	c.WaitUntil(20*time.Second, "the join is answered", func() bool { return client.MemberID != 0 || len(client.Errors) > 0 })
-	return client
+// joinWithExpiredToken joins with the access token of previous, and returns the connection once it has an answer.
+func joinWithExpiredToken(c *controltest.Cluster, previous *controltest.Client, returnToken string) *controltest.Socket {
+	socket, requestID := c.Dial(c.Gateways[0]), fmt.Sprint(c.Loop.Now())
+	socket.Send(protocol.ClientMessage{Join: &protocol.Join{Token: previous.Join.Token, ReturnToken: returnToken, RequestID: requestID, Attempt: 1}})
+	c.WaitUntil(10*time.Second, "the join is answered", func() bool { return len(socket.Received) > 0 })
+	return socket
 }
 
 func TestOnlyAMemberThatHasTimedOutReturnsWithAnExpiredToken(t *testing.T) {
@@ -47,7 +45,7 @@ func TestOnlyAMemberThatHasTimedOutReturnsWithAnExpiredToken(t *testing.T) {
 			return sleeper.ResumeToken
 		}, protocol.ErrorTokenExpired},
 		{"second use", func(c *controltest.Cluster, sleeper, _ *controltest.Client) string {
-			joinWithExpiredToken(c, sleeper, sleeper.ResumeToken).Leave()
+			joinWithExpiredToken(c, sleeper, sleeper.ResumeToken).Send(protocol.ClientMessage{Leave: &protocol.Leave{}})
 			c.Loop.RunFor(time.Second)
 			return sleeper.ResumeToken
 		}, protocol.ErrorTokenExpired},
@@ -68,13 +66,9 @@ func TestOnlyAMemberThatHasTimedOutReturnsWithAnExpiredToken(t *testing.T) {
 			sleeper := clients[0]
 			sleeper.IsOffline = true
 			c.Loop.RunFor(2 * controltest.TokenLifetime)
-			client := joinWithExpiredToken(c, sleeper, test.act(c, sleeper, clients[1]))
-			var actualCode protocol.ErrorCode
-			if client.MemberID == 0 {
-				actualCode = client.Errors[0].Code
-			}
-			if actualCode != test.expectedCode {
-				t.Errorf("expected the refusal %q, actual member %d with %+v", test.expectedCode, client.MemberID, client.Errors)
+			answer := joinWithExpiredToken(c, sleeper, test.act(c, sleeper, clients[1])).Received[0]
+			if (answer.Joined != nil) != (test.expectedCode == "") || answer.Error != nil && answer.Error.Code != test.expectedCode {
+				t.Errorf("expected the refusal %q, actual %s", test.expectedCode, answer.Encode())
 			}
 		})
 	}
