@@ -122,7 +122,12 @@ func (p *Planner) relocateRooms() {
 	}
 	p.overloadTime = cmp.Or(p.overloadTime, p.Loop.Now())
 	if remainingCount <= capacity || p.Loop.Now().Sub(p.overloadTime) < overCapacityTimeout ||
-		p.HasRecentTakeover() || p.IsRecovering() || p.Store.HasRecentlyFailed() {
+		p.HasRecentTakeover() || p.Store.HasRecentlyFailed() {
+		return
+	}
+	// An overloaded node restarts ICE slowly, so its recovery may not end before it has fewer rooms.
+	if p.IsRecovering() {
+		p.moveReadyRoom()
 		return
 	}
 	for _, r := range p.rooms.ListValues() {
@@ -133,11 +138,34 @@ func (p *Planner) relocateRooms() {
 		}
 		r.startRelocation(func(load wire.Load) bool {
 			// Unlike a measured capacity, the participant limit has no noise.
-			return load.GetUsedShare(r.GetState().ReservedCount) <= 1 &&
+			return p.isLessUsed(load, state.ReservedCount) || load.GetUsedShare(r.GetState().ReservedCount) <= 1 &&
 				(p.GetOccupancy().ParticipantCount > resources.MaxParticipants || r.isMuchEmptier(load))
 		})
 		if r.isRelocating() {
 			return
 		}
 	}
+}
+
+// moveReadyRoom moves at most one room whose first standby has the capacity and reaches its clients. That needs no
+// ICE restart.
+func (p *Planner) moveReadyRoom() {
+	for _, r := range p.rooms.ListValues() {
+		link, state := r.Standbys.GetMoveTarget(), r.GetState()
+		if link == nil || r.isRelocating() || state.ParticipantCount == 0 || state.HasJustMoved {
+			continue
+		}
+		if load := link.Peer.Load; !load.IsDegraded() && !load.IsRecovering && p.isLessUsed(load, state.ReservedCount) &&
+			link.HasHistory() && r.Media.IsReadyToMove(link) {
+			r.move = &move{startTime: p.Loop.Now(), isOptional: true}
+			r.Advance()
+			return
+		}
+	}
+}
+
+// isLessUsed reports whether a node with load has the capacity for addedCount more participants, and would then use
+// replication.MinFreeShare less of it than this node does of its own.
+func (p *Planner) isLessUsed(load wire.Load, addedCount int) bool {
+	return load.GetUsedShare(addedCount) <= min(1, (1-replication.MinFreeShare)*p.GetLoad().GetUsedShare(0))
 }

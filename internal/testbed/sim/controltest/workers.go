@@ -32,6 +32,8 @@ type Workers struct {
 	progressTime eventloop.Time
 	// ProbeDelay is how long a probe waits behind the workers' backlog.
 	ProbeDelay time.Duration
+	// Backlog is the wait of packets that each probe reply reports.
+	Backlog time.Duration
 	// CPUPerSession and EgressPerSession are the load of each owned session.
 	CPUPerSession    float64
 	EgressPerSession bwe.Bitrate
@@ -226,7 +228,7 @@ func (w *Workers) runChecks() {
 	}
 	w.progressTime = w.instance.loop.Now()
 	for index := range w.totals {
-		w.totals[index].EgressDemands = nil
+		w.totals[index].EgressDemands, w.totals[index].Backlog = nil, w.Backlog
 	}
 	w.ownedCount = 0
 	for _, room := range w.rooms {
