@@ -3,7 +3,7 @@ name: full-peak-regions
 seed: 43
 duration: 255s
 cluster:
-  regions: {us: 160, eu: 160, in: 80}
+  regions: {us: 180, eu: 140, in: 80}
   zones: 3
   region_rtt: {us-eu: 90ms, eu-in: 140ms, us-in: 200ms}
   region_loss: 0.2%
