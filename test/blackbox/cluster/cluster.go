@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	clientIP = "10.77.0.1"
+	clientIP = "10.88.0.1"
 	// WebhookAddress is where the nodes post their webhooks.
 	WebhookAddress = clientIP + ":9000"
 	zoneCount      = 3
@@ -71,7 +71,7 @@ func Start(options Options, recorder *record.Recorder) (*Cluster, error) {
 func (c *Cluster) addProcesses(role string, subnet, count int) (processes []*Process) {
 	for index := range count {
 		process := &Process{
-			Name: fmt.Sprint(role, index+1), IP: fmt.Sprintf("10.77.%d.%d", subnet, index+1),
+			Name: fmt.Sprint(role, index+1), IP: fmt.Sprintf("10.88.%d.%d", subnet, index+1),
 			role: role, zone: fmt.Sprint("zone", index%zoneCount+1),
 		}
 		runShell(`ip netns add %[1]s; ip link add name %[1]s type veth peer name eth0 netns %[1]s
