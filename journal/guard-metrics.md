@@ -12,7 +12,7 @@ A 90p fallback stream, or a pause that is declared early, lowers stall whether o
 |---|---|
 | The recorder merges the two streams by its own rule | No. It would measure a client that does not exist. |
 | Every metric counts only the frames that the SDK shows | Built first. It also charges frames that are decodable in time but miss their playout time, which earlier versions were never charged, so the headline would not compare. |
-| Stall and the failover gap count decodable frames. Quality and the shares count shown ones. Stall of shown frames is reported beside. | Chosen. |
+| Stall and the failover gap count decodable frames. Quality and the shares count shown ones. Stall of shown frames is reported beside. | Chosen. The gap has [since](test-review.md) needed a shown frame. |
 
 The earlier recorder skipped a frame that was older than the tile's latest, so it could not see a picture that jumps backwards. The client now reports what it shows, and an older frame breaks promise 2.
 

@@ -123,3 +123,36 @@ func TestOnlyACapacityRefusalRestartsTheJoinClock(t *testing.T) {
 		t.Errorf("expected requests at 1s and 2s with 3 refusals, actual %+v", history)
 	}
 }
+
+func TestOnlyAShownPictureEndsAGapAndEverySharpPictureHasADelay(t *testing.T) {
+	recorder, loop := newTestRecorder()
+	recorder.HandleEvent(sdk.JoinRequested{})
+	const captureAt = JoinGracePeriod + second
+	decodeFrame := func(layer int, number uint32, offset, delay time.Duration) *downlink.VideoFrame {
+		tag := buildTag(1, layer, number)
+		tag.CaptureAt = captureAt + offset
+		loop.SetNow(eventloop.Time(tag.CaptureAt + delay))
+		frame := buildDecodedFrame(tag)
+		frame.DecodeTime = loop.Now()
+		recorder.HandleDecodedFrame(frame)
+		return frame
+	}
+	decodeFrame(testmedia.FallbackLayer, 0, 0, 50*millisecond)
+	shown := decodeFrame(testmedia.FallbackLayer, 4, 100*millisecond, 100*millisecond)
+	loop.SetNow(eventloop.Time(captureAt + 500*millisecond))
+	recorder.HandleShownFrame(shown)
+	decodeFrame(0, 0, 0, 900*millisecond)
+	record := recorder.Finish()
+	if expected, actual := captureAt+500*millisecond, record.Tiles[0].Arrivals.FindFirstAfter(captureAt-second).At; actual != expected {
+		t.Errorf("end of the gap: expected %s, actual %s", expected, actual)
+	}
+	var delays DelayHistogram
+	for _, histogram := range record.Delays {
+		delays.Merge(histogram)
+	}
+	minDelay, _ := delays.GetQuantile(0.01)
+	maxDelay, _ := delays.GetQuantile(1)
+	if minDelay < 100*millisecond || minDelay > 105*millisecond || maxDelay < 900*millisecond {
+		t.Errorf("delays: expected those of the shown fallback frame and the sharp one, 100ms and 900ms, actual %s and %s", minDelay, maxDelay)
+	}
+}

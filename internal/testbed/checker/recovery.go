@@ -52,7 +52,7 @@ func findAudioRecovery(subject *Subject, faultAt time.Duration, excuse senderExc
 }
 
 // findVideoRecovery finds the first time at which every unpaused tile, and at
-// least the owed number, has decoded a frame captured after the fault. A tile
+// least the owed number, has shown a frame captured after the fault. A tile
 // that appears after the fault is not awaited, but counts as an owed one once it plays.
 func findVideoRecovery(subject *Subject, faultAt time.Duration, excuse senderExcuse) recovery {
 	var tiles []recoveringTile
