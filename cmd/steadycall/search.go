@@ -24,7 +24,7 @@ func newSearchCommand() *cobra.Command {
 	outputDirectory := command.Flags().String("output-directory", "findings", "Output `directory` for the failing scenarios.")
 	var options search.Options
 	command.Flags().BoolVar(&options.IsExtended, "extended", false, "Draw every fault action, larger rooms, screen shares and varying links.")
-	command.Flags().BoolVar(&options.HasRequests, "requests", false, "Add mutes, removals, ends, data messages, resumes and further partitions.")
+	command.Flags().BoolVar(&options.HasRequests, "requests", false, "Add mutes, blocks, removals, ends, data messages, resumes and further partitions.")
 	command.Flags().BoolVar(&options.HasLimitedCPU, "limited-cpu", false, "Give the nodes too little CPU, and starve several at once.")
 	command.Flags().BoolVar(&options.IsSpread, "spread", false, "Divide every room into sections of one or two members.")
 	command.Flags().BoolVar(&options.HasRegions, "regions", false, "Spread the cluster and the members over three regions, and fail whole regions.")

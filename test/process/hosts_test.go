@@ -3,6 +3,7 @@ package process
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -63,6 +64,65 @@ func TestHostRunsAMeetingThroughTheGoSDK(t *testing.T) {
 		waitUntil(t, "the member has left", func() bool { return member.GetError() != nil })
 		if cause, isRefusal := errors.AsType[*protocol.Error](member.GetError()); !isRefusal || cause.LeaveReason != expected {
 			t.Errorf("the member has left with %v, expected the reason %s", member.GetError(), expected)
+		}
+	}
+}
+
+func TestHostAdmitsAnInvitedGuestThroughTheGoSDK(t *testing.T) {
+	cluster, _, bob := startCall(t)
+	host, ctx, api := connectHost(t, cluster), t.Context(), admin.Client{URL: cluster.GatewayURLs[0], Token: cluster.AdminToken}
+	callAPI := func(name string, values ...string) {
+		t.Helper()
+		requireNoError(t, api.Call(ctx, &struct{}{}, name, append([]string{"standup"}, values...)...))
+	}
+	callAPI("promote", "host", "subscribe,data")
+	callAPI("enable-waiting-room")
+	callAPI("set-room-attributes", `{"topic": "<budget>"}`)
+	token, err := host.CreateInvitation(ctx)
+	requireNoError(t, err)
+	received := make(chan string, 8)
+	guest, err := client.Connect(ctx, client.Options{URLs: cluster.GatewayURLs, Token: token, HandleEvent: func(_ *client.Room, event client.Event) {
+		switch event := event.(type) {
+		case client.DataReceived:
+			received <- event.Data.Text
+		case client.ReactionsReceived:
+			received <- event.Counts[0].Kind
+		}
+	}})
+	requireNoError(t, err)
+	t.Cleanup(guest.Close)
+	callAPI("send-data", "before", "", "")
+	members := guest.GetMembers()
+	if len(members) != 1 || !members[0].IsWaiting {
+		t.Fatalf("the guest has the members %+v, expected only its own waiting entry", members)
+	}
+
+	findOwner(t, cluster).Kill()
+	_, err = host.RunCommand(ctx, protocol.Command{Action: protocol.ActionAdmit, Identity: members[0].Identity})
+	requireNoError(t, err)
+	waitUntil(t, "the guest has the topic", func() bool { return guest.GetRoomState().Attributes.ToMap()["topic"] == "<budget>" })
+	requireNoError(t, guest.SetHandRaised(ctx, true))
+	requireNoError(t, guest.SetAttributes(ctx, map[string]string{"team": "sales"}))
+	waitUntil(t, "bob sees the hand and the attribute", func() bool {
+		return slices.ContainsFunc(bob.GetMembers(), func(member protocol.Member) bool {
+			return member.HandVersion != 0 && member.Attributes.ToMap()["team"] == "sales"
+		})
+	})
+	callAPI("send-data", "after", members[0].Identity, "notice")
+	waitUntil(t, "the guest has a message", func() bool { return len(received) == 1 })
+	requireNoError(t, guest.SendReaction("👍"))
+	waitUntil(t, "the guest has a reaction", func() bool { return len(received) == 2 })
+	if actual := <-received + <-received; actual != "after👍" {
+		t.Errorf("the guest received %q, expected the later message and its reaction", actual)
+	}
+
+	for code, call := range map[protocol.ErrorCode][]string{
+		protocol.ErrorTooLarge:   {"send-data", "standup", strings.Repeat("x", protocol.MaxDataBytes+1), "", ""},
+		protocol.ErrorBadRequest: {"set-attributes", "standup", "bob", `{"a": 1}`},
+		protocol.ErrorNotFound:   {"lock", "absent"},
+	} {
+		if refusal, _ := errors.AsType[*protocol.Error](api.Call(ctx, &struct{}{}, call[0], call[1:]...)); refusal == nil || refusal.Code != code {
+			t.Errorf("the refusal of %s is %v, expected %s", call[0], refusal, code)
 		}
 	}
 }

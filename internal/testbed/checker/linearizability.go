@@ -203,9 +203,12 @@ func (c *rosterCheck) listWrites(reads []*rosterOperation) []*rosterOperation {
 			}
 			updateVersion, isUpdated := updateVersions[member.ID]
 			if subject := subjects[member.Identity]; member != join.Member && (!isUpdated || updateVersion > read.version) &&
-				subject != nil && subject.findRequestTime(scenario.OperationMute) <= read.End {
+				subject != nil && subject.findRequestTime(scenario.OperationMute, scenario.OperationBlock) <= read.End {
 				muted := join.Member
 				muted.Publishing = protocol.Publishing{}
+				if subject.findRequestTime(scenario.OperationBlock) <= read.End {
+					muted.BlockedSources = protocol.GetAllSources()
+				}
 				addWrite(protocol.RosterChange{Version: read.version, Kind: protocol.ChangeUpdate, Member: muted}, read.End)
 				updateVersions[member.ID] = read.version
 			}

@@ -117,7 +117,8 @@ func checkRestrictions(subject *Subject, reads []FinalRoster, verdict *Verdict) 
 func findStaleRead(subject *Subject, call *APICall, reads []FinalRoster) string {
 	for _, read := range reads {
 		for _, member := range read.Members {
-			isRestricted := !call.endsMembership() && call.Status != http.StatusNotFound && member.Publishing == protocol.Publishing{}
+			isRestricted := !call.endsMembership() && call.Status != http.StatusNotFound && member.Publishing == protocol.Publishing{} &&
+				(call.Operation != scenario.OperationBlock || member.BlockedSources == protocol.GetAllSources())
 			if read.RequestAt > call.End && member.Identity == subject.Identity && !isRestricted {
 				return fmt.Sprintf("the read at %s lists %+v", formatTime(read.RequestAt), member)
 			}

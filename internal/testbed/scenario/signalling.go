@@ -42,16 +42,17 @@ type Operation string
 // The operations. A scenario cannot request OperationRead, which polls each room that has a Request.
 const (
 	OperationMute   Operation = "mute"
+	OperationBlock  Operation = "block"
 	OperationRemove Operation = "remove"
 	OperationEnd    Operation = "end"
 	OperationRead   Operation = "members"
 )
 
-// Request is a call of the server API, which is repeated until it is confirmed. A mute covers every source.
+// Request is a call of the server API, which is repeated until it is confirmed. A mute or block covers every source.
 type Request struct {
 	At        time.Duration
 	Operation Operation
-	// MemberIndex is the position in Room.Members of the target of a mute or removal.
+	// MemberIndex is the position in Room.Members of the target of a mute, block or removal.
 	MemberIndex int
 }
 
@@ -75,7 +76,7 @@ func readSignalling(v value) Signalling {
 				var request Request
 				item.readFields(fields{
 					"at":        assign(&request.At, readDuration),
-					"operation": assign(&request.Operation, newEnumReader(OperationMute, OperationRemove, OperationEnd)),
+					"operation": assign(&request.Operation, newEnumReader(OperationMute, OperationBlock, OperationRemove, OperationEnd)),
 					"member":    assign(&request.MemberIndex, newIntegerReader(0, maxRoomSize-1)),
 				}, "at", "operation")
 				signalling.Requests = append(signalling.Requests, request)

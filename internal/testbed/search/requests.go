@@ -18,6 +18,7 @@ const (
 	cpuStreamIndex
 	sectionStreamIndex
 	regionStreamIndex
+	blockStreamIndex
 )
 
 // addKey inserts a key and its value into a YAML mapping.
@@ -30,6 +31,15 @@ func (s *Schedule) drawEarlierClients(random *rand.Rand) {
 	for index, room := range s.Rooms {
 		if share := drawOne(random, "", "", "50%", "100%"); share != "" {
 			s.Rooms[index] = addKey(room, "without_fallback", share)
+		}
+	}
+}
+
+// drawBlocks replaces the mutes of half of the rooms by blocks, which take the path of every command that sets state.
+func (s *Schedule) drawBlocks(random *rand.Rand) {
+	for index, room := range s.Rooms {
+		if random.IntN(2) == 0 {
+			s.Rooms[index] = strings.ReplaceAll(room, "operation: "+string(scenario.OperationMute), "operation: "+string(scenario.OperationBlock))
 		}
 	}
 }

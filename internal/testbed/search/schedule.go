@@ -111,6 +111,7 @@ func (o Options) DrawSchedule(seed uint64) Schedule {
 			schedule.drawRevival(requestRandom)
 		}
 	}
+	schedule.drawBlocks(newRandom(blockStreamIndex))
 	if o.HasLimitedCPU {
 		schedule.drawCPUShortage(newRandom(cpuStreamIndex))
 	}

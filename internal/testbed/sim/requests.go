@@ -53,6 +53,9 @@ func startOperation(
 	case scenario.OperationMute:
 		sources := protocol.Publishing{Microphone: true, Camera: true, Screen: true}
 		core.MuteMember(room, call.Identity, sources, reply, checkCaller)
+	case scenario.OperationBlock:
+		command := protocol.Command{Action: protocol.ActionBlock, Identity: call.Identity, Sources: protocol.GetAllSources()}
+		core.RunCommand(room, command, reply, checkCaller)
 	case scenario.OperationRemove:
 		core.RemoveMember(room, call.Identity, reply, checkCaller)
 	case scenario.OperationEnd:
