@@ -116,6 +116,8 @@ type Command struct {
 	Sources    Publishing `json:"sources,omitzero"`
 	Rights     Rights     `json:"rights,omitzero"`
 	Attributes Attributes `json:"attributes,omitzero"`
+	// RevokesTokens makes ActionEnd refuse every token that has been issued for the room.
+	RevokesTokens bool `json:"revoke,omitempty"`
 }
 
 // CommandResult answers the Command with Sequence. Without an Error, the command is stored.
@@ -165,6 +167,7 @@ func (c *Command) Validate() *Error {
 		c.checkParameter("sources", c.Sources != Publishing{}, spec.TakesSources),
 		c.checkParameter("rights", c.Rights.HasAny(), spec.TakesRights),
 		c.checkParameter("attributes", c.Attributes != "", spec.MaxAttributeBytes > 0),
+		c.checkParameter("revoke", c.RevokesTokens, c.RevokesTokens && c.Action == ActionEnd),
 		c.checkAttributes(spec.MaxAttributeBytes))
 }
 

@@ -42,7 +42,7 @@ func newAdminCommand() *cobra.Command {
 		newOperationCommand("mute ROOM IDENTITY SOURCES", "Turn off a member's sources: any of microphone,camera,screen", admin.WriteConfirmation[wire.Enforcement]),
 		newOperationCommand("mute-all ROOM SOURCES", "Turn off those sources of every member", admin.WriteConfirmation[wire.Enforcement]),
 		newOperationCommand("remove ROOM IDENTITY", "Remove a member, who cannot resume", admin.WriteConfirmation[wire.Enforcement]),
-		newOperationCommand("end ROOM", "Remove every member of a room", admin.WriteConfirmation[wire.Enforcement]),
+		newEndCommand(),
 		newOperationCommand("drain NODE", "Move a node's calls to other nodes; it takes no new ones until it restarts", admin.WriteConfirmation[struct{}]),
 		newSendDataCommand(),
 		newRetireCommand(),
@@ -75,6 +75,19 @@ var actionSummaries = map[protocol.CommandAction]string{
 	protocol.ActionUnlock:             "Accept new members again",
 	protocol.ActionEnableWaitingRoom:  "Make new members wait for their admission, except hosts",
 	protocol.ActionDisableWaitingRoom: "Let new members in directly",
+}
+
+func newEndCommand() *cobra.Command {
+	command := newOperationCommand("end ROOM", "Remove every member of a room", admin.WriteConfirmation[wire.Enforcement])
+	revokesTokens := command.Flags().Bool("revoke", false, "Also refuse every token that has been issued for the room.")
+	callOperation := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if *revokesTokens {
+			arguments = append(arguments, "true")
+		}
+		return callOperation(command, arguments)
+	}
+	return command
 }
 
 func newSendDataCommand() *cobra.Command {

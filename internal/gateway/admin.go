@@ -110,6 +110,11 @@ func (g *Gateway) EndRoom(room string, done RestrictionCallback, preconditions .
 	g.callForRoom(wire.AdminRequest{Action: wire.AdminEndRoom, Room: room}, keepEnforcement(done), preconditions...)
 }
 
+// EndRoomAndRevoke is EndRoom, and also revokes every token that has been issued for room.
+func (g *Gateway) EndRoomAndRevoke(room string, done RestrictionCallback, preconditions ...Precondition) {
+	g.callForRoom(wire.AdminRequest{Action: wire.AdminEndRoom, Room: room, RevokesTokens: true}, keepEnforcement(done), preconditions...)
+}
+
 // DrainNode starts the drain of the node with the given name or address. The
 // process keeps running, without rooms, until it is restarted.
 func (g *Gateway) DrainNode(node string, done func(*protocol.Error)) {
@@ -154,7 +159,7 @@ func (g *Gateway) callForRoom(request wire.AdminRequest, done func(wire.AdminRep
 			done(wire.AdminReply{Error: err})
 		case !request.WasEmpty, len(header.Span.Indexes) > 0:
 			g.callOwner(request, done)
-		case request.Action == wire.AdminRemove && header.IsStored():
+		case (request.Action == wire.AdminRemove || request.RevokesTokens) && header.IsStored():
 			// The identity may have left between a failed attempt and this one, and that leave revoked no token.
 			g.callOwner(request, done)
 		case request.Action == wire.AdminMute && header.Exposure.HasLeaveOf(request.Identity):

@@ -63,7 +63,7 @@ func (c *Connection) handleCommand(command protocol.Command) {
 func newCommandRequest(room string, id roster.CommandID) wire.AdminRequest {
 	return wire.AdminRequest{
 		Action: cmp.Or(adminActions[id.Command.Action], wire.AdminRunCommand), Room: room,
-		Identity: id.Command.Identity, Sources: id.Command.Sources, Command: id,
+		Identity: id.Command.Identity, Sources: id.Command.Sources, RevokesTokens: id.Command.RevokesTokens, Command: id,
 	}
 }
 

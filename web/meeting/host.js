@@ -45,7 +45,9 @@ export class HostControls {
     getElement('#mute-all-button', HTMLButtonElement).onclick = () =>
       this.#reportResult(room.muteAll(), 'Everyone else is muted.');
     getElement('#end-button', HTMLButtonElement).onclick = () => {
-      if (confirm('End the meeting for everyone?')) void this.#reportResult(room.endRoom(), '');
+      if (!confirm('End the meeting for everyone?')) return;
+      const revokeTokens = confirm('Should its links stop working too? Cancel keeps them valid.');
+      void this.#reportResult(room.endRoom({ revokeTokens }), '');
     };
   }
 

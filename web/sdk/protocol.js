@@ -42,7 +42,7 @@ export const BEACON_STREAM_ID = 'beacon';
  */
 /**
  * @typedef {{sequence: number, action: CommandAction, identity?: string, sources?: Partial<Publishing>,
- *   rights?: Partial<Rights>, attributes?: Attributes}} Command
+ *   rights?: Partial<Rights>, attributes?: Attributes, revoke?: boolean}} Command
  */
 /** @typedef {{sequence: number, enforced: boolean, pending?: string[], token?: string, error?: ServerError}} CommandResult */
 /**

@@ -87,9 +87,12 @@ export class RoomCommands extends Emitter {
     return this.#sendCommand({ action: 'remove', identity: getIdentity(participant) });
   }
 
-  /** Removes every participant, the local one too. */
-  async endRoom() {
-    await this.#sendCommand({ action: 'end' });
+  /**
+   * Removes every participant, the local one too.
+   * @param {{revokeTokens?: boolean}} [options] Whether to refuse every token that has been issued for the room.
+   */
+  async endRoom({ revokeTokens = false } = {}) {
+    await this.#sendCommand({ action: 'end', revoke: Boolean(revokeTokens) });
   }
 
   /** @param {boolean} isLocked Whether to refuse each join, except those of hosts and of participants who return. */

@@ -17,7 +17,7 @@ import (
 // last earlier token expires. A longer one keeps more ended rooms in the store.
 const MinRemovalLifetime = 30 * 24 * time.Hour
 
-// Removal refuses the tokens of Identity that were issued up to LastIssueMillis, until Expiry.
+// Removal refuses the tokens of Identity, or of every identity if that is empty, that were issued up to LastIssueMillis, until Expiry.
 type Removal struct {
 	Identity string `json:"identity"`
 	// RequestID, if it is set, makes this a cancellation, which refuses only the join with that ID.
@@ -31,16 +31,29 @@ type Removal struct {
 
 // StageRevocation refuses the tokens that identity has at the wall time nowMillis. It has joined with token. It removes no member.
 func (w *Writer) StageRevocation(identity string, token protocol.TokenPeriod, nowMillis int64) {
+	w.stageRemoval(w.newRevocation(identity, token, nowMillis))
+}
+
+// StageRoomRevocation is StageRevocation for every identity. It covers the tokens of the members that had joined at version.
+func (w *Writer) StageRoomRevocation(version uint64, nowMillis int64) {
+	removal := w.newRevocation("", protocol.TokenPeriod{}, nowMillis)
+	for _, record := range w.Staged.ListRecords()[:w.Staged.CountMembersUpTo(version)] {
+		removal = removal.mergeTimes(w.newRevocation("", record.Token, nowMillis))
+	}
+	w.stageRemoval(removal)
+}
+
+func (w *Writer) newRevocation(identity string, token protocol.TokenPeriod, nowMillis int64) Removal {
 	lifetimeMillis := max(MinRemovalLifetime.Milliseconds(), token.ExpiryMillis-nowMillis)
 	if token.IssueMillis != 0 {
 		// The application may have issued another token with the same lifetime just now.
 		lifetimeMillis = max(lifetimeMillis, token.ExpiryMillis-token.IssueMillis)
 	}
-	w.stageRemoval(Removal{
+	return Removal{
 		// The issuer's clock may be ahead.
 		Identity: identity, LastIssueMillis: max(nowMillis, token.IssueMillis, token.FutureIssueMillis),
 		Expiry: w.Clock.GetUpperBound() + storeclock.Time(lifetimeMillis),
-	})
+	}
 }
 
 // stageRemoval adds removal to any earlier one with its Identity and RequestID.
@@ -53,8 +66,10 @@ func (w *Writer) stageRemoval(removal Removal) {
 
 // IsTokenRevoked reports whether a staged or committed Removal covers the token of record.
 func (w *Writer) IsTokenRevoked(record *Record) bool {
-	removal := w.getRemoval(Removal{Identity: record.Identity})
-	return w.isActive(removal) && record.Token.IssueMillis <= removal.LastIssueMillis
+	return slices.ContainsFunc([]string{record.Identity, ""}, func(identity string) bool {
+		removal := w.getRemoval(Removal{Identity: identity})
+		return w.isActive(removal) && record.Token.IssueMillis <= removal.LastIssueMillis
+	})
 }
 
 func (w *Writer) isActive(removal Removal) bool { return w.Clock.GetLowerBound() < removal.Expiry }

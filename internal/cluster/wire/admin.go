@@ -49,6 +49,8 @@ type AdminRequest struct {
 	Epoch  profile.Epoch
 	// Sources are those that AdminMute or AdminMuteAll turns off.
 	Sources protocol.Publishing
+	// RevokesTokens makes AdminEndRoom revoke the tokens that every identity has at WallTime.
+	RevokesTokens bool
 	// Identity is that of the member.
 	Identity, RequestID string
 	// PreviousID and PreviousRequestID are from the ReturnToken of an AdminFindJoin.

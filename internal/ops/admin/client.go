@@ -46,6 +46,9 @@ func (c Client) Call(ctx context.Context, result any, name string, values ...str
 	operation, query := operations[name], url.Values{}
 	var requestBody io.Reader
 	for index, name := range strings.FieldsFunc(strings.Join(operation.parameters, "|"), func(r rune) bool { return r == '|' }) {
+		if index == len(values) {
+			break
+		}
 		if name == bodyParameter {
 			requestBody = strings.NewReader(values[index])
 		} else if values[index] != "" {

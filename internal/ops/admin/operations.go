@@ -89,9 +89,7 @@ var operations = addCommandOperations(map[string]operation{
 	"remove": {http.MethodPost, []string{"room", "identity"}, func(core *gateway.Gateway, values []string, checkClient gateway.Precondition, done reply) {
 		core.RemoveMember(values[0], values[1], forwardTo[wire.Enforcement](done), checkClient)
 	}},
-	"end": {http.MethodPost, []string{"room"}, func(core *gateway.Gateway, values []string, checkClient gateway.Precondition, done reply) {
-		core.EndRoom(values[0], forwardTo[wire.Enforcement](done), checkClient)
-	}},
+	"end": {http.MethodPost, []string{"room", "revoke?"}, endRoom},
 	"drain": {http.MethodPost, []string{"node"}, func(core *gateway.Gateway, values []string, _ gateway.Precondition, done reply) {
 		core.DrainNode(values[0], done.sendConfirmation)
 	}},
@@ -146,6 +144,17 @@ func muteAll(core *gateway.Gateway, values []string, checkClient gateway.Precond
 		done(nil, err)
 	} else {
 		core.MuteAll(values[0], sources, forwardTo[wire.Enforcement](done), checkClient)
+	}
+}
+
+func endRoom(core *gateway.Gateway, values []string, checkClient gateway.Precondition, done reply) {
+	switch values[1] {
+	case "", "false":
+		core.EndRoom(values[0], forwardTo[wire.Enforcement](done), checkClient)
+	case "true":
+		core.EndRoomAndRevoke(values[0], forwardTo[wire.Enforcement](done), checkClient)
+	default:
+		done(nil, newBadRequest("revoke is %q, expected true or false", values[1]))
 	}
 }
 

@@ -152,11 +152,11 @@ func (o Operation) stageOverride(record *roster.Record) *protocol.Error {
 
 // StageForMember brings the member with id up to a command for all, whose first change has firstVersion.
 // It stages nothing if the member is there already, or has left.
-func (o Operation) StageForMember(id protocol.MemberID, firstVersion uint64) {
+func (o Operation) StageForMember(id protocol.MemberID, firstVersion uint64) (isStaged bool) {
 	staged, command := o.Writer.Staged, &o.ID.Command
 	present := staged.GetMember(id)
 	if present == nil {
-		return
+		return false
 	}
 	record := *present
 	switch command.Action {
@@ -177,9 +177,10 @@ func (o Operation) StageForMember(id protocol.MemberID, firstVersion uint64) {
 			record.BlockedSources = record.BlockedSources.Subtract(command.Sources.Subtract(blocked))
 		}
 	}
-	if record != *present {
+	if isStaged = record != *present; isStaged {
 		o.stageRecord(record, protocol.Publishing{})
 	}
+	return isStaged
 }
 
 // stageRecord stages record, with a mute of mutedSources and of those that it newly blocks.

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/store/memstore"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/moderation"
 	"github.com/curvato/steadycall/internal/sfu/reaction"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
@@ -328,5 +330,53 @@ func TestReactionsNameTheirSendersOnlyInASmallRoom(t *testing.T) {
 		checkEqual(t, "the sum", guestCount*protocol.MaxReactionBurst, first.Count+last.Count)
 		checkEqual(t, "the number of senders", guestCount%reaction.MaxAttributedRoomSize, len(last.From))
 		checkEqual(t, "the refusal beyond the burst", "1 rate-limited true", fmt.Sprint(len(m.guests[0].Errors), " ", m.guests[0].Errors[0].Code, " ", m.guests[0].IsAttached()))
+	}
+}
+
+func TestEndRevokesEarlierTokensOnlyOnRequest(t *testing.T) {
+	t.Parallel()
+	for _, revokesTokens := range []bool{false, true} {
+		m := startMeeting(t, 2, 2)
+		owner, _ := m.GetRoles(room)
+		unused := m.NewClient(room)
+		unused.Join.Token, unused.Join.Attempt = m.SignToken(unused.Claims), 1
+		m.Loop.RunAfter(6*time.Millisecond, owner.Kill)
+		m.host.SendCommand(command{Action: protocol.ActionEnd, RevokesTokens: revokesTokens})
+		m.WaitUntil(15*time.Second, "the host has left", func() bool { return m.host.HasLeft })
+		socket := m.Dial(m.Gateways[0])
+		socket.Send(protocol.ClientMessage{Join: &unused.Join})
+		m.Loop.RunFor(time.Second)
+		checkEqual(t, "the refusal of an earlier token", revokesTokens, len(m.ReadRoster(room).Members) == 0)
+		checkEqual(t, "the errors of a later token", 0, len(m.startClient(nil).Errors))
+	}
+}
+
+func TestMeetingOutlastsALossOfTheStore(t *testing.T) {
+	runInBothLayouts(t, func(t *testing.T, m *meeting) {
+		guest := m.guests[1]
+		m.runHostCommands(command{Action: protocol.ActionLock}, command{Action: protocol.ActionDemote, Identity: guest.Claims.Identity, Rights: publishRight})
+		owner, _ := m.GetRoles(room)
+		owner.Kill()
+		m.Database.Restore(memstore.New())
+		m.Loop.RunFor(5 * time.Second)
+		m.RetireNodes(owner)
+		m.OpenGeneration()
+		m.Loop.RunFor(5 * time.Second)
+		checkEqual(t, "the refusal of a new identity", true, isLockedOut(m.startClient(nil)))
+		checkEqual(t, "the publish right after a reload", false, m.reloadClient(guest).Rights.CanPublish)
+	})
+}
+
+func TestSweepBudgetRefusesBeyondItsBurst(t *testing.T) {
+	for memberCount, expectedCount := range map[int]int{100: 191, 1000: moderation.MaxSweepCount, 10_000: moderation.MaxSweepCount} {
+		var budget moderation.SweepBudget
+		count, now := 0, eventloop.Time(time.Hour)
+		for ; budget.CheckAvailable(now) == nil; count++ {
+			for range memberCount {
+				budget.ChargeChange(now, memberCount)
+			}
+		}
+		checkEqual(t, fmt.Sprintf("the commands for %d members", memberCount), expectedCount, count)
+		checkEqual(t, "the refusal after its delay", nil, budget.CheckAvailable(now.Add(time.Duration(budget.CheckAvailable(now).RetryAfterMillis)*time.Millisecond)))
 	}
 }

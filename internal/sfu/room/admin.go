@@ -87,6 +87,10 @@ func (r *Room) wasTargetPresent(request *wire.AdminRequest) bool {
 // An earlier owner may have committed only some of its leaves.
 func (r *Room) endMeeting(request *wire.AdminRequest, reply func(wire.AdminReply)) {
 	staged := r.writer.Staged
+	// The members may have left between a failed attempt and this one, so an empty room's tokens are revoked too.
+	if request.RevokesTokens {
+		r.writer.StageRoomRevocation(request.RosterVersion, request.WallTime.ToStandard().UnixMilli())
+	}
 	// A change after RosterVersion is from an earlier delivery of request, or from a concurrent request.
 	applied := staged.FindChangeAfter(request.RosterVersion, func(change *roster.Change) bool {
 		return change.Reason == protocol.LeaveRoomEnded

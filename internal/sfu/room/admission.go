@@ -76,7 +76,7 @@ func (r *Room) admitJoin(a *attachment, meetingRefusal *protocol.Error) (section
 		return 0, false
 	}
 	if r.writer.IsTokenRevoked(request) {
-		message := "the identity was removed from the room, and needs a token whose \"iat\" claim is later than that"
+		message := "the identity was removed from the room or its tokens were revoked, and it needs a token whose \"iat\" claim is later than that"
 		r.writer.RunAfterCommit(func() { a.Refuse(&protocol.Error{Code: protocol.ErrorInvalidToken, Message: message}) })
 		return 0, false
 	}

@@ -25,6 +25,9 @@ func (r *Room) runStateCommand(request *wire.AdminRequest, reply func(wire.Admin
 			r.replyAfterCommit(wire.AdminReply{SenderRights: staged.GetMember(request.Command.SenderID).Rights}, reply)
 			return
 		}
+		if refusal == nil && operation.IsForAll() {
+			refusal = r.sweepBudget.CheckAvailable(r.loop.Now())
+		}
 		if refusal == nil {
 			refusal = operation.StageFirstChange()
 		}
@@ -43,7 +46,9 @@ func (r *Room) runStateCommand(request *wire.AdminRequest, reply func(wire.Admin
 		if r.isClosed {
 			return
 		}
-		operation.StageForMember(target.ID, firstVersion)
+		if operation.StageForMember(target.ID, firstVersion) {
+			r.sweepBudget.ChargeChange(r.loop.Now(), staged.GetMemberCount())
+		}
 		if record := staged.GetMember(target.ID); record != nil && record.BlockedSources.Intersect(command.Sources) != (protocol.Publishing{}) {
 			restriction.MemberIDs = append(restriction.MemberIDs, target.ID)
 		}

@@ -27,6 +27,7 @@ import (
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/datalog"
+	"github.com/curvato/steadycall/internal/sfu/moderation"
 	"github.com/curvato/steadycall/internal/sfu/outbox"
 	"github.com/curvato/steadycall/internal/sfu/reaction"
 	"github.com/curvato/steadycall/protocol"
@@ -130,6 +131,7 @@ type Room struct {
 	pacedMembers []*Member
 	// nextOwnChangeTime paces the commands of members for their own entries.
 	nextOwnChangeTime eventloop.Time
+	sweepBudget       moderation.SweepBudget
 	serverDataLimiter wire.RateLimiter
 	// reactions is nil until the first.
 	reactions *reaction.Counter
