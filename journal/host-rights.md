@@ -27,19 +27,7 @@ and every member was told after 367 to 524 ms. With 1,000 Go SDK clients on thos
 Every member receives all 1,000 changes, so the cost is quadratic; a single change for the whole room would remove that.
 [shared-frames.md](shared-frames.md) has later figures.
 
-## What remains
-
-Each is a further `action` with optional fields. Old gateways refuse an unknown action without closing the connection.
-
-| Feature | Plan |
-|---|---|
-| Lock | A flag in `roster.Header`, checked in `admitJoin` before the replacement. Exempt hosts and identities that reload. Clients need a room state in `joined` and a message for its changes, with its own version. Decide whether it outlives an empty room. |
-| Order | Commands in progress together are unordered. Lock and unlock do not commute, so the owner must drop one whose sender has a later sequence in the log or header. |
-| Promote, demote, mutes that the member cannot undo | Rights in `protocol.Member` and in the resume token's renewal, an override beside `roster.Removal` so that a reload keeps them, and `enforceRestriction` for a demotion. `commandState.isHost` must then follow the roster. `Rights.HasAny` decides what a member receives. |
-| Hands, attributes | Fields of `protocol.Member`, through `StageUpdate`. `admitCommand` and `checkCommand` need a list of actions without the host right. |
-| Reactions | Unreliable data messages with a topic; only the page lacks them |
-| Waiting room | A member without rights already receives nothing. Admission is a promotion. |
-| Also | An end that revokes tokens, or reports its enforcement to the host; a data message from the server API; invitation links; mute all on the status page |
+[moderation.md](moderation.md) has the lock, rights, the waiting room and the other commands that set state.
 
 The rest of this entry describes commit a0b6490, whose code is not in the product.
 
