@@ -124,8 +124,12 @@ func TestPostAbandonedDuringItsRosterReadDoesNotAffectALaterMeeting(t *testing.T
 			var clientErr, actualErr *protocol.Error
 			// A gateway that has just started delays its first roster read.
 			paused.Restart()
+			values := []string{"standup", member.Claims.Identity, "camera"}
+			if name == "end" {
+				values = []string{"standup", ""}
+			}
 			paused.Run(func() {
-				operations[name].start(paused.Gateway, []string{"standup", member.Claims.Identity, "camera"},
+				operations[name].start(paused.Gateway, values,
 					func() *protocol.Error { return clientErr }, func(_ any, err *protocol.Error) { actualErr = err })
 			})
 			c.Loop.RunFor(100 * time.Millisecond)
