@@ -131,3 +131,14 @@ func holdMembership(ctx context.Context, cluster *devcluster.Cluster, claims pro
 	}()
 	return err
 }
+
+func TestStatusPageIsRedirectedWithinAPathPrefix(t *testing.T) {
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, startCallFixture(t, nil).GatewayURLs[0]+"/admin", nil)
+	requireNoError(t, err)
+	response, err := http.DefaultTransport.RoundTrip(request)
+	requireNoError(t, err)
+	defer response.Body.Close()
+	if actual := response.Header.Get("Location"); actual != "admin/" {
+		t.Errorf("expected the relative location admin/, actual %q", actual)
+	}
+}

@@ -1,6 +1,6 @@
 import assert from 'node:assert/strict';
 import { execFileSync } from 'node:child_process';
-import { mkdtempSync, rmSync, writeFileSync } from 'node:fs';
+import { existsSync, mkdtempSync, rmSync, writeFileSync } from 'node:fs';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { test } from 'node:test';
@@ -13,6 +13,8 @@ export async function join(room: Room, reasons: PauseReason[]) {
   room.on('trackPaused', (_, reason) => reasons.push(reason));
   // @ts-expect-error: the event does not exist.
   room.on('trackPublishd', () => {});
+  // @ts-expect-error: the method is internal.
+  room.localParticipant.disableSources([]);
   await room.connect(['https://a.test'], 'token');
   await room.localParticipant.setCameraEnabled(true);
 }`;
@@ -28,6 +30,8 @@ test('the packed SDK installs, imports and type-checks in another project', (con
 
   const archive = runCommand('npm', 'pack', '--silent', join(REPOSITORY_DIRECTORY, 'web/sdk'));
   runCommand('npm', 'install', '--offline', '--no-audit', `./${archive}`);
+  for (const name of ['README.md', 'LICENSE'])
+    assert.ok(existsSync(join(directory, 'node_modules/@curvato/steadycall', name)), name);
   runCommand(
     join(REPOSITORY_DIRECTORY, 'node_modules/.bin/tsc'),
     '--strict',

@@ -8,6 +8,7 @@ import {
   QUALITY_MESSAGES,
   RECONNECTING_MESSAGE,
 } from './messages.js';
+import { Namesakes } from './names.js';
 import { PeopleList } from './people.js';
 import { bindReactions } from './reactions.js';
 import { watchRosterDelay } from './roster-delay.js';
@@ -38,8 +39,9 @@ export function showCallError(message, topic = '') {
 export function showCall(room, leaveCall) {
   showScreen('call');
   setText('#room-name', room.name);
-  new Stage(room);
-  new PeopleList(room);
+  const namesakes = new Namesakes(room);
+  new Stage(room, namesakes);
+  new PeopleList(room, namesakes);
   const chat = new Chat(room, (message) => showCallError(message, 'chat'));
   bindReactions(room, (message) => showCallError(message, 'reactions'));
   const renderRoomState = () => {

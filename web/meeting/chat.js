@@ -1,5 +1,6 @@
 /** @import { Participant, Room, SteadycallError } from '../sdk/index.js' */
 import { cloneTemplate, getElement, setText, setVisible } from './dom.js';
+import { getNameKey } from './names.js';
 import { ScrollFollower } from './scroll-follower.js';
 
 const CHAT_TOPIC = 'chat';
@@ -8,15 +9,8 @@ const MAX_MESSAGE_COUNT = 1000;
 const OWN_LABEL = 'You';
 const SERVER_LABEL = 'Announcement';
 
-/**
- * Returns a key that is equal for names that read alike.
- * @param {string} name
- */
-const getNameKey = (name) =>
-  name
-    .normalize('NFKC')
-    .toLowerCase()
-    .replace(/[\s\p{Default_Ignorable_Code_Point}]/gu, '');
+/** Its one group makes `split` return the links at the odd indexes. Punctuation at the end belongs to the sentence. */
+const LINK_PATTERN = /(https?:\/\/[!#-;=?-~]*[\w/=#-])/;
 
 /** The chat panel. An own message waits below the others until the server has ordered it, so everyone sees one order. */
 export class Chat {
@@ -147,6 +141,12 @@ function createMessage(senderName, text) {
   const message = cloneTemplate('#message-template');
   setText('bdi', senderName, message);
   setText('time', new Date().toLocaleTimeString([], { timeStyle: 'short' }), message);
-  setText('p', text, message);
+  const parts = text.split(LINK_PATTERN).map((part, index) => (index % 2 === 1 ? createLink(part) : part));
+  getElement('p', HTMLElement, message).append(...parts);
   return message;
+}
+
+/** @param {string} href Starts with http: or https:, and is shown as it is. */
+function createLink(href) {
+  return Object.assign(document.createElement('a'), { href, textContent: href, target: '_blank', rel: 'noreferrer' });
 }

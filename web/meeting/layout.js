@@ -7,6 +7,8 @@ const MAX_THUMBNAIL_COUNT = 7;
 /** A page holds fewer tiles rather than tiles narrower than these. */
 const MIN_GRID_TILE_WIDTH = 170;
 const MIN_THUMBNAIL_WIDTH = 108;
+/** Two columns whose tiles have this share of the width replace a single one, which would leave a phone's sides empty. */
+const MIN_SECOND_COLUMN_SHARE = 0.85;
 const THUMBNAIL_HEIGHT_SHARE = 0.18;
 
 /** @typedef {{width: number, height: number}} Size */
@@ -23,7 +25,9 @@ export function fitTiles(tileCount, area) {
     const rowCount = Math.ceil(tileCount / columnCount);
     const columnWidth = (area.width + TILE_GAP) / columnCount - TILE_GAP;
     const rowHeight = (area.height + TILE_GAP) / rowCount - TILE_GAP;
-    width = Math.max(width, Math.floor(Math.min(columnWidth, rowHeight * ASPECT_RATIO)));
+    const candidate = Math.floor(Math.min(columnWidth, rowHeight * ASPECT_RATIO));
+    const leavesNarrowColumn = columnCount === 2 && tileCount > 2 && candidate >= width * MIN_SECOND_COLUMN_SHARE;
+    if (candidate > width || leavesNarrowColumn) width = candidate;
   }
   return { width, height: Math.floor(width / ASPECT_RATIO) };
 }

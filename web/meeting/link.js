@@ -64,6 +64,8 @@ export async function findReachableAddress() {
   parameters.set('gateways', gatewayUrls.join(','));
   // Another origin has its own localStorage.
   for (const source of DEVICE_SOURCES) if (!listEnabledSources().includes(source)) parameters.set(source, 'off');
+  const name = getPreference('name');
+  if (name) parameters.set('name', name);
   return `${new URL('..', getSignallingUrl(gatewayUrl).replace('ws', 'http'))}#${parameters}`;
 }
 
@@ -72,12 +74,13 @@ export function listEnabledSources() {
   return DEVICE_SOURCES.filter((source) => getPreference(source) !== 'off');
 }
 
-/** Moves `microphone=off` and `camera=off` from the address to localStorage, so that a reload keeps later choices. */
+/** Moves `microphone=off`, `camera=off` and `name` from the address to localStorage, so that a reload keeps later choices. */
 export function importDisabledSources() {
   const parameters = new URLSearchParams(location.hash.slice(1));
-  for (const source of DEVICE_SOURCES.filter((source) => parameters.get(source) === 'off')) {
-    setPreference(source, 'off');
-    parameters.delete(source);
+  const disabledSources = DEVICE_SOURCES.filter((source) => parameters.get(source) === 'off');
+  for (const key of [...disabledSources, ...(parameters.has('name') ? ['name'] : [])]) {
+    setPreference(key, String(parameters.get(key)));
+    parameters.delete(key);
     history.replaceState(null, '', `#${parameters}`);
   }
 }

@@ -12,7 +12,7 @@ import {
   parseMeetingLink,
   setReturnToken,
 } from './link.js';
-import { END_MESSAGES, TOKEN_ADVICE } from './messages.js';
+import { END_MESSAGES, RETRY_ADVICE, TOKEN_ADVICE } from './messages.js';
 import { runPrejoin } from './prejoin.js';
 import { waitForAdmission } from './waiting.js';
 
@@ -86,11 +86,12 @@ addEventListener('pageshow', ({ persisted }) => persisted && rejoinMeeting());
 runMeeting().catch((error) => {
   void room.disconnect(); // Releases the preview's devices.
   const code = error instanceof SteadycallError ? error.code : undefined;
-  const advice = TOKEN_ADVICE[code ?? ''];
-  if (advice) console.error(error.message);
+  if (code === 'disconnected') return showEnd('You did not join the meeting', '', true);
+  const advice = TOKEN_ADVICE[code ?? ''] ?? RETRY_ADVICE[code ?? ''];
+  if (advice !== undefined) console.error(error.message);
   showEnd(
     END_MESSAGES[code ?? ''] ?? 'You cannot join this meeting',
     advice ?? error.message,
-    code !== undefined && !advice,
+    code !== undefined && !TOKEN_ADVICE[code],
   );
 });

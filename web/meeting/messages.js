@@ -35,8 +35,19 @@ export const BLOCKED_SOURCE_MESSAGE = 'A host keeps this turned off';
  * @type {Record<string, string | undefined>}
  */
 export const TOKEN_ADVICE = {
-  'invalid-token': 'Check that the whole link was copied, or ask for a new one.',
+  'invalid-token':
+    'A link stops working once you are removed. Check that the whole link was copied, or ask for a new one.',
   'token-expired': 'Ask for a new link.',
+};
+
+/**
+ * Likewise, for the refusals after which the same link can work.
+ * @type {Record<string, string | undefined>}
+ */
+export const RETRY_ADVICE = {
+  unavailable: 'It may be busy or recovering. Try again in a moment.',
+  unreachable: 'Check your connection, and try again.',
+  'no-capacity': '',
 };
 
 /** @type {Record<string, string | undefined>} */

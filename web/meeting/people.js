@@ -1,4 +1,5 @@
 /** @import { LocalParticipant, RemoteParticipant, Room } from '../sdk/index.js' */
+/** @import { Namesakes } from './names.js' */
 import { cloneTemplate, getElement, renderAvatar, setText, setVisible } from './dom.js';
 import { HostControls } from './host.js';
 
@@ -10,6 +11,7 @@ const MIN_ORDER = -(2 ** 31);
 /** The participant list. An event updates only its own row, so the cost does not grow with the room. */
 export class PeopleList {
   #room;
+  #namesakes;
   #hostControls;
   #list = getElement('#people-list', HTMLUListElement);
   #filterInput = getElement('#people-filter', HTMLInputElement);
@@ -18,9 +20,13 @@ export class PeopleList {
   /** @type {Participant[]} */
   #speakers = [];
 
-  /** @param {Room} room */
-  constructor(room) {
+  /**
+   * @param {Room} room
+   * @param {Namesakes} namesakes
+   */
+  constructor(room, namesakes) {
     this.#room = room;
+    this.#namesakes = namesakes;
     this.#hostControls = new HostControls(room);
     let wasHost = room.localParticipant.rights.host;
     room
@@ -39,6 +45,7 @@ export class PeopleList {
         for (const participant of [...this.#speakers, ...speakers]) this.#renderRow(participant);
         this.#speakers = speakers;
       });
+    namesakes.addListener((participant) => this.#renderRow(/** @type {Participant} */ (participant)));
     this.#filterInput.oninput = () => this.#rows.forEach((_, participant) => this.#renderRow(participant));
     for (const participant of [room.localParticipant, ...room.remoteParticipants.values()]) this.#addRow(participant);
   }
@@ -66,7 +73,7 @@ export class PeopleList {
     row.hidden = !participant.name.toLowerCase().includes(this.#filterInput.value.trim().toLowerCase());
     row.classList.toggle('speaking', participant.isSpeaking);
     renderAvatar(row, participant);
-    setText('bdi', participant.name, row);
+    setText('bdi', participant.name + this.#namesakes.getQualifier(participant), row);
     setText('.suffix', participant === this.#room.localParticipant ? ' (you)' : '', row);
     const { rights, attributes, blockedSources } = participant;
     const labels = [rights.host && 'Host', !rights.publish && 'Viewer', blockedSources.length > 0 && 'Kept muted'];

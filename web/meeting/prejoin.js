@@ -39,7 +39,11 @@ export async function runPrejoin(room, link) {
   if (!link.name) setPreference('name', nameInput.value);
   joinButton.disabled = true;
   joinButton.textContent = 'Joining…';
-  const slowJoinTimer = setTimeout(() => setText('#join-status', SLOW_JOIN_MESSAGE), SLOW_JOIN_MS);
+  const slowJoinTimer = setTimeout(() => {
+    setText('#join-status', SLOW_JOIN_MESSAGE);
+    setVisible('#cancel-button', true);
+  }, SLOW_JOIN_MS);
+  getElement('#cancel-button', HTMLButtonElement).onclick = () => room.disconnect();
   room.on('connectionStateChanged', (state) => {
     if (state === 'connecting') return;
     clearTimeout(slowJoinTimer);

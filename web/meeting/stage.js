@@ -1,5 +1,6 @@
 /** @import { Participant, Room } from '../sdk/index.js' */
 /** @import { Feed } from './tile.js' */
+/** @import { Namesakes } from './names.js' */
 import { batchPerFrame, getElement, setText, setVisible } from './dom.js';
 import { computeLayout, getPageSize, promoteToFirstPage } from './layout.js';
 import { Tile } from './tile.js';
@@ -7,6 +8,7 @@ import { Tile } from './tile.js';
 /** The grid and speaker views. Only the current page has elements, so only it is subscribed. */
 export class Stage {
   #room;
+  #namesakes;
   #element = getElement('#stage', HTMLElement);
   /** @type {Map<string, Tile>} */
   #tiles = new Map();
@@ -24,9 +26,13 @@ export class Stage {
   #pageIndex = 0;
   #scheduleRender = batchPerFrame(() => this.#render());
 
-  /** @param {Room} room */
-  constructor(room) {
+  /**
+   * @param {Room} room
+   * @param {Namesakes} namesakes
+   */
+  constructor(room, namesakes) {
     this.#room = room;
+    this.#namesakes = namesakes;
     for (const event of /** @type {const} */ ([
       'participantConnected',
       'participantUpdated',
@@ -78,6 +84,8 @@ export class Stage {
       }
     }
     this.#feeds = [...this.#feeds.filter(({ key }) => current.delete(key)), ...current.values()];
+    // A later share of the same member has the same key.
+    if (!this.#feeds.some(({ key }) => key === this.#pinnedKey)) this.#pinnedKey = '';
   }
 
   #findFeaturedFeed() {
@@ -139,7 +147,11 @@ export class Stage {
     feeds.forEach((feed, index) => {
       const tile = this.#tiles.get(feed.key) ?? this.#addTile(feed);
       tile.element.style.order = String(index);
-      tile.render({ isFeatured: feed === featured, isPinned: feed.key === this.#pinnedKey });
+      tile.render({
+        isFeatured: feed === featured,
+        isPinned: feed.key === this.#pinnedKey,
+        qualifier: this.#namesakes.getQualifier(feed.participant),
+      });
     });
   }
 

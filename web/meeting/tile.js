@@ -26,8 +26,8 @@ export class Tile {
     this.element.dataset.source = feed.source;
   }
 
-  /** @param {{isFeatured: boolean, isPinned: boolean}} state */
-  render({ isFeatured, isPinned }) {
+  /** @param {{isFeatured: boolean, isPinned: boolean, qualifier?: string}} state */
+  render({ isFeatured, isPinned, qualifier = '' }) {
     const { participant, source } = this.#feed;
     const isLocal = participant instanceof LocalParticipant;
     this.setTrack(
@@ -39,7 +39,7 @@ export class Tile {
     );
 
     const suffix = source === 'screen' ? ' (screen)' : isLocal ? ' (you)' : '';
-    setText('bdi', participant.name, this.element);
+    setText('bdi', participant.name + qualifier, this.element);
     setText('.suffix', suffix, this.element);
     setVisible('.muted', source === 'camera' && !participant.isMicrophoneEnabled, this.element);
     setVisible('.hand', source === 'camera' && participant.isHandRaised, this.element);

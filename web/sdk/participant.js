@@ -52,7 +52,7 @@ export class Participant {
   setMember({ id, identity, name, waiting = false, blockedSources, handVersion = 0, attributes = {} }) {
     this.id = id;
     this.identity = identity;
-    this.name = name?.trim() ? name : identity;
+    this.name = name && /[^\s\p{Default_Ignorable_Code_Point}]/u.test(name) ? name : identity;
     this.isWaiting = waiting;
     this.blockedSources = listSources(blockedSources);
     this.handVersion = handVersion;

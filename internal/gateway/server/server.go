@@ -4,6 +4,7 @@ package server
 import (
 	"context"
 	"net/http"
+	"path"
 
 	"github.com/curvato/steadycall/internal/gateway"
 	"github.com/curvato/steadycall/internal/gateway/assets"
@@ -50,7 +51,12 @@ func Run(ctx context.Context, process *role.Process) error {
 
 	routes := http.NewServeMux()
 	routes.Handle("/", pages)
-	routes.Handle("GET "+admin.PagePath, pages) // This pattern also redirects the path without its trailing slash.
+	routes.Handle("GET "+admin.PagePath, pages)
+	// The redirection of http.ServeMux is absolute, and so would leave a proxy's path prefix.
+	routes.HandleFunc("GET "+path.Clean(admin.PagePath), func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Location", path.Base(admin.PagePath)+"/")
+		writer.WriteHeader(http.StatusTemporaryRedirect)
+	})
 	routes.Handle(admin.APIPath, admin.NewHandler(ctx, core, peer.Runner, process.Keyring, process.Logger))
 	routes.Handle("GET "+protocol.SignallingPath, &signallingHandler{
 		ctx:  ctx,

@@ -233,7 +233,11 @@ func (s *steering) getVideoBudget(now eventloop.Time) bwe.Bitrate {
 	if !s.isSteered(now) {
 		return bwe.MaxEstimate
 	}
-	return profile.ComputeVideoBudget(s.estimator.GetEstimate(), s.estimator.GetLossRate())
+	budget := profile.ComputeVideoBudget(s.estimator.GetEstimate(), s.estimator.GetLossRate())
+	if sound := s.uplink.ScreenAudio; sound != nil && sound.IsPublished && now.Sub(sound.packetTime) < HangoverTime {
+		budget -= profile.ScreenAudioBitrate
+	}
+	return budget
 }
 
 // appendLimit appends a REMB if the limit is new, and with each report while the steering is active.

@@ -54,11 +54,32 @@ func Dial(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, er
 func (l *lookup) resolveHost(ctx context.Context, host string) {
 	startTime := time.Now()
 	l.addresses, l.err = net.DefaultResolver.LookupIPAddr(ctx, host)
+	l.addresses = alternateFamilies(l.addresses)
 	close(l.done)
 	if l.err == nil {
 		time.Sleep(min(time.Since(startTime), maxRetention))
 	}
 	lookups.Delete(host)
+}
+
+// alternateFamilies interleaves IPv6 and IPv4 as in RFC 8305, so that a family without a route delays a dial only once.
+func alternateFamilies(addresses []net.IPAddr) (ordered []net.IPAddr) {
+	var families [2][]net.IPAddr
+	for _, address := range addresses {
+		index := 0
+		if (address.IP.To4() == nil) != (addresses[0].IP.To4() == nil) {
+			index = 1
+		}
+		families[index] = append(families[index], address)
+	}
+	for rank := range addresses {
+		for _, family := range families {
+			if rank < len(family) {
+				ordered = append(ordered, family[rank])
+			}
+		}
+	}
+	return ordered
 }
 
 // dialAddresses returns the first connection that succeeds, or else the first error. net.Dialer accepts no list of addresses.

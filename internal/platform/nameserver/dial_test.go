@@ -110,3 +110,17 @@ func TestDialContinuesAfterAnAddressThatFailsOrIsSilent(t *testing.T) {
 		}
 	}
 }
+
+func TestAddressFamiliesAlternate(t *testing.T) {
+	var addresses []net.IPAddr
+	for text := range strings.FieldsSeq("2001:db8::1 2001:db8::2 2001:db8::3 192.0.2.1") {
+		addresses = append(addresses, net.IPAddr{IP: net.ParseIP(text)})
+	}
+	var actual []string
+	for _, address := range alternateFamilies(addresses) {
+		actual = append(actual, address.String())
+	}
+	if expected := "2001:db8::1 192.0.2.1 2001:db8::2 2001:db8::3"; strings.Join(actual, " ") != expected {
+		t.Errorf("expected %s, actual %s", expected, actual)
+	}
+}
