@@ -61,12 +61,14 @@ func excuseRejoins(sender *Subject) Spans {
 func (r *Run) checkFailovers(subject *Subject, verdict *Verdict) {
 	for index := range r.Faults {
 		fault := &r.Faults[index]
-		path, hasPath := subject.FindPath(fault.At)
-		if !hasPath || !fault.HasHit(subject, path.Address) || fault.At >= subject.Record.EndAt {
+		path, isOwnNode, isHit := subject.findHitPath(fault)
+		if !isHit {
 			continue
 		}
 		outcome, err := r.evaluateFailover(subject, fault, excuseLink)
-		verdict.Failovers = append(verdict.Failovers, outcome)
+		if isOwnNode {
+			verdict.Failovers = append(verdict.Failovers, outcome)
+		}
 		if err == nil {
 			continue
 		}
@@ -74,8 +76,29 @@ func (r *Run) checkFailovers(subject *Subject, verdict *Verdict) {
 			verdict.RejoiningSenderViolations++
 			err = fmt.Errorf("%w; the missing media was that of a sender who was rejoining", err)
 		}
+		if !isOwnNode {
+			err = fmt.Errorf("which served another member, %w", err)
+		}
 		verdict.add(PromiseFailover, DescribeParticipant(subject.Participant), fault.At, "after %s of node %s, %v", fault.Action, path.Address, err)
 	}
+}
+
+// findHitPath returns the participant's path if fault hits its node, and otherwise that of a sender on another node.
+func (s *Subject) findHitPath(fault *Fault) (path Path, isOwnNode, isHit bool) {
+	own, hasPath := s.FindPath(fault.At)
+	if !hasPath || fault.At >= s.Record.EndAt {
+		return Path{}, false, false
+	}
+	if fault.HasHit(s, own.Address) {
+		return own, true, true
+	}
+	for _, sender := range s.Roommates {
+		path, hasPath := sender.FindPath(fault.At)
+		if hasPath && path.Address != own.Address && fault.At < sender.Record.EndAt && fault.HasHit(sender, path.Address) {
+			return path, false, true
+		}
+	}
+	return Path{}, false, false
 }
 
 func (r *Run) evaluateFailover(subject *Subject, fault *Fault, excuse senderExcuse) (outcome Failover, err error) {

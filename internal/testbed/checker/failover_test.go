@@ -22,7 +22,7 @@ func newFailoverRun() *Run {
 	receiver.AudioArrivals = buildArrivals(500 * millisecond)
 	run.Records[1].Spoken = Spans{{5 * second, time.Minute}}
 	for sender := 1; sender <= 2; sender++ {
-		run.Records[sender].Paths = []Path{{At: 4 * second}}
+		run.Records[sender].Paths, run.Records[sender].AudioArrivals = []Path{{At: 4 * second}}, buildArrivals(0)
 		receiver.Tiles = append(receiver.Tiles, &Tile{
 			Sender: sender, Source: protocol.SourceCamera, Heights: []Step{{4 * second, 360}}, Arrivals: buildArrivals(500 * millisecond),
 		})
@@ -76,6 +76,10 @@ func TestFailover(t *testing.T) {
 			r.Records[0].Paths = append(r.Records[0].Paths, Path{faultAt + 1400*millisecond, standbyAddress, 2, faultAt})
 		}, "whose last packet came at 20.000s, audio resumed at 21.500s"},
 		"another node failed": {func(r *Run) { delayAudio(r, 2*second); r.Faults[0].MediaAddresses[0] = standbyAddress }, ""},
+		"a sender's node failed": {func(r *Run) {
+			delayAudio(r, 2*second)
+			r.Faults[0].MediaAddresses[0], r.Records[1].Paths[0].Address = standbyAddress, standbyAddress
+		}, "which served another member, audio resumed at 22.000s"},
 		"nobody else speaks": {func(r *Run) {
 			delayAudio(r, 5*second)
 			r.Records[0].Spoken, r.Records[1].Spoken = r.Records[1].Spoken, nil
