@@ -19,6 +19,9 @@ import (
 // been told to rejoin by then.
 const maxRestorationWait = 3 * time.Second
 
+// maxReportAge exceeds the age of the evidence from a working section in the farthest region.
+const maxReportAge = 500 * time.Millisecond
+
 // sectionSet is what a partition knows of the room's other sections, which are on other nodes.
 //
 // One rule relates them to the watermarks: a section with senders holds every term at the time until which this
@@ -186,6 +189,13 @@ func (s *sectionSet) refreshCache(now eventloop.Time) {
 		s.silenceTime = min(s.silenceTime, section.report.SilenceTime)
 		s.excusedSilenceTime = min(s.excusedSilenceTime, section.report.ExcusedSilenceTime)
 	}
+}
+
+// isAnyMissing reports whether a section with senders is out. A further failure of it would start no term here.
+func (s *sectionSet) isAnyMissing(now eventloop.Time) bool {
+	return slices.ContainsFunc(s.provenTimes, func(provenTime eventloop.Time) bool {
+		return now.Sub(provenTime) > maxReportAge && now.Sub(provenTime) < maxMissingTime
+	})
 }
 
 // areCamerasRestored reports whether each of the section's cameras that is shown here has had a frame in its term.

@@ -243,10 +243,16 @@ func (m *Member) hasOwnOutage() bool {
 func (m *Member) isMediaExpected() bool {
 	state, replica := m.state, m.state.Session.Replica
 	isOffline := replica != nil && replica.Media.IsOffline && !m.section.service.MediaPath.IsSilent()
-	// Only the members of one section follow a standby together, so the other sections must miss one that may have.
-	mayHaveDeparted := m.section.isSpanning && m.departureTime != 0
-	isClosed := state.HasClosedConnection && !mayHaveDeparted && (m.getSession() == nil || isOffline) &&
+	isClosed := state.HasClosedConnection && !m.mayHaveLeftOtherSections() && (m.getSession() == nil || isOffline) &&
 		(m.negotiator.GetConnectTime() != 0 || !m.negotiator.WasConnectingAtTakeover())
 	isNew := m.entry.HasJoinedThisOwner() && m.negotiator.GetConnectTime() == 0
 	return !isNew && !isClosed && !state.IsLeaving && !state.Record.IsSignallingOnly
+}
+
+// mayHaveLeftOtherSections reports whether the member's media stopped when a silent standby could take over. Its whole
+// section would have followed, but not the room's other sections. Such a client may also close its connection here.
+func (m *Member) mayHaveLeftOtherSections() bool {
+	current, silenceTime := m.getSession(), m.section.beaconProof.standbySilenceTime
+	return m.section.isSpanning && current != nil && silenceTime != 0 && current.GetUnreachableTime() > silenceTime &&
+		current.GetUnreachableTime().Sub(silenceTime) <= maxDepartureAge
 }
