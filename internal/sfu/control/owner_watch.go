@@ -119,7 +119,8 @@ func (s *standbyRoom) HasOpenSession() bool {
 
 // HasCheckableClient implements detector.Clients.
 func (s *standbyRoom) HasCheckableClient() bool {
-	return slices.ContainsFunc(s.replica.ListMembers(), s.isCheckable)
+	haveAllLeft := s.emptyFeedTime != 0 && s.node.loop.Now().Sub(s.emptyFeedTime) < detector.EvidenceLifetime
+	return !haveAllLeft && slices.ContainsFunc(s.replica.ListMembers(), s.isCheckable)
 }
 
 // countOtherDrains returns the participants that this node is about to get from draining owners other than the one at address.

@@ -54,8 +54,13 @@ func (n *Node) handleSectionMessage(envelope *wire.Envelope) {
 		if hub := n.getHub(status.Room); hub != nil {
 			hub.HandleStatus(status)
 		}
-	} else if r := n.rooms.Get(envelope.SectionFeed.Name); r != nil {
-		r.sections.(*spread.Follower).HandleFeed(envelope.SectionFeed)
+		return
+	}
+	feed := envelope.SectionFeed
+	if r := n.rooms.Get(feed.Name); r != nil {
+		r.sections.(*spread.Follower).HandleFeed(feed)
+	} else if s := n.standbyRooms.Get(feed.Name); s != nil && feed.Roster != nil && len(feed.Roster.Records) == 0 {
+		s.emptyFeedTime = n.loop.Now()
 	}
 }
 

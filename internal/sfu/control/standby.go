@@ -3,6 +3,7 @@ package control
 import (
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/detector"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/sfu/replication"
@@ -20,6 +21,9 @@ type standbyRoom struct {
 	inheritedCount int
 	// reservedCount is the size of the room, whatever this node's rank.
 	reservedCount int
+	// emptyFeedTime is when the room's writer last fed this section no members, or 0. It feeds standbys only while the
+	// owner is silent.
+	emptyFeedTime eventloop.Time
 }
 
 func (n *Node) handleReplication(address string, message *wire.Replication) {

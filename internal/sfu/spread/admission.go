@@ -22,6 +22,8 @@ const (
 	maxOpenAttempts, openRetryInterval = 3, time.Second
 	// openRoundTrips to the asked node lengthen its lookupTimeout, since its claim takes two transactions between regions.
 	openRoundTrips = 6
+	// minLocatedCount answered lookups of a silent section show that no partition has just closed the connections.
+	minLocatedCount = 5
 	// loadLag is how long a peer's reported load may lack a section that it has opened.
 	loadLag = 1500 * time.Millisecond
 )
@@ -133,7 +135,7 @@ func (s *remoteSection) sendLocate(address string, locate *wire.Locate, isOwnerD
 	writer.StageHeader()
 	writer.RunAfterCommit(func() {
 		if !h.isClosed && s.lookupTime == lookupTime && writer.Staged.GetSectionSize(s.index) == 0 {
-			locate.LostEpoch = math.MaxUint32
+			locate.LostEpoch, locate.MayBePartitioned = math.MaxUint32, false
 			h.service.Send(address, &wire.Envelope{Locate: locate})
 		}
 	})
@@ -165,6 +167,7 @@ func (h *Hub) chooseNode(size int, isEligible func(address string) bool) (addres
 }
 
 // locateIfSilent has a peer look for the owner of a section. One that has members is recovered by their gateways.
+// If they have vanished, the peer claims it from holders that have exited or restarted, so that they time out.
 func (s *remoteSection) locateIfSilent() {
 	h, now := s.hub, s.hub.loop.Now()
 	timeout := lookupTimeout
@@ -179,7 +182,11 @@ func (s *remoteSection) locateIfSilent() {
 	case s.isListed():
 		address, _ := h.chooseNode(s.members.GetCount(), func(string) bool { return true })
 		s.lookupTime = now
-		s.sendLocate(cmp.Or(address, h.service.Address), &wire.Locate{IsAdmitted: true}, s.members.GetCount() == 0)
+		locate := &wire.Locate{IsAdmitted: true}
+		if s.locatedCount >= minLocatedCount {
+			locate.LostEpoch, locate.MayBePartitioned = s.located.Epoch, true
+		}
+		s.sendLocate(cmp.Or(address, h.service.Address), locate, s.members.GetCount() == 0)
 	}
 }
 
@@ -194,7 +201,8 @@ func (h *Hub) HandleLocation(index int, location *wire.Location) {
 	switch s := h.sections.Get(index); {
 	case s == nil:
 	case location.Owner.Address != "":
-		s.locatedAddress = location.Owner.Address
+		s.located = location.Owner
+		s.locatedCount++
 		s.markChanged()
 	case s.isOpening():
 		s.retryOpening()

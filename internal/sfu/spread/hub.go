@@ -49,9 +49,11 @@ type remoteSection struct {
 	minSettledRevision uint64
 	// startTime is when this term learned of the section, and occupiedTime when it last had a member.
 	startTime, occupiedTime eventloop.Time
-	// askedAddresses are the nodes that have been asked to open it, and locatedAddress is its owner in the store.
+	// askedAddresses are the nodes that have been asked to open it.
 	askedAddresses []string
-	locatedAddress string
+	// located is its owner in the store. locatedCount lookups have found one since its latest status.
+	located      roster.Grant
+	locatedCount int
 	// expectedCount is the capacity that this term has asked its node to reserve, or 0.
 	expectedCount int
 }
@@ -179,7 +181,7 @@ func (h *Hub) HandleStatus(status *wire.SectionStatus) {
 	if !s.acceptState(h.loop.Now(), status.State) {
 		return
 	}
-	if s.status = status; status.Position == (roster.FeedPosition{}) {
+	if s.status, s.locatedCount = status, 0; status.Position == (roster.FeedPosition{}) {
 		s.sentRevision = 0
 		s.markChanged()
 	}
@@ -234,7 +236,7 @@ func (s *remoteSection) sendFeed() {
 		feed.Restrictions, feed.AcknowledgedIDs = h.listRestrictions(s.index), s.listLeaveAcks()
 	}
 	s.isChanged, s.sendTime = false, now
-	for _, address := range s.listRecipients(now, []string{s.locatedAddress}) {
+	for _, address := range s.listRecipients(now, []string{s.located.Address}) {
 		h.service.Send(address, &wire.Envelope{SectionFeed: feed})
 	}
 }
