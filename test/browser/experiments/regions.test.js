@@ -19,12 +19,21 @@ test('a call between two regions keeps its sessions through the loss of each in 
   await call.addClient(await launchFirefox(context), 'firefox', { region: 'eu' });
   await call.waitForMedia();
 
-  for (const region of ['us', 'eu']) {
-    assert.equal((await cluster.waitUntilProtected(call.room, 2)).region, region);
-    await waitUntil(`the standbys are in ${region} and in another region`, async () => {
-      const [near, far] = await cluster.waitForStandbys(call.room, 2);
-      return near.region === region && far.region !== region;
-    });
+  const regions = ['us', 'eu'];
+  const owners = await cluster.waitForSections(call.room, regions.length);
+  assert.deepEqual(
+    owners.map(({ region }) => region),
+    regions,
+  );
+  for (const [section, region] of regions.entries()) {
+    await waitUntil(
+      `section ${section} has its owner and first standby in ${region}, and the second elsewhere`,
+      async () => {
+        const owner = (await cluster.waitForSections(call.room, regions.length))[section];
+        const [near, far] = await cluster.waitForStandbys(call.room, 1, section);
+        return owner.region === region && near.region === region && far.region !== region;
+      },
+    );
     const lost = cluster.processes.filter((other) => other.region === region);
     const [faultTime] = lost.map((target) => cluster.failProcess(target, 'SIGSTOP'));
     try {
@@ -35,7 +44,7 @@ test('a call between two regions keeps its sessions through the loss of each in 
         assert.ok(audioMs <= MAX_AUDIO_GAP_MS && videoSlotMs <= MAX_VIDEO_GAP_MS, summary);
       }
       await call.waitForMedia();
-      await cluster.waitUntilProtected(call.room, 2);
+      await cluster.waitForSections(call.room, regions.length);
     } finally {
       for (const { pid } of lost) process.kill(pid, 'SIGCONT');
     }

@@ -91,11 +91,11 @@ export class Cluster {
    * @param {string} room
    * @param {number} memberCount
    */
-  waitForStandbys(room, memberCount) {
+  waitForStandbys(room, memberCount, section = 0) {
     return waitUntil(`two standbys reach ${memberCount} members of room ${room}`, async () => {
       const standbys = [];
       for (const node of this.processes.filter(({ role }) => role === 'sfu')) {
-        const status = await this.#fetchRoom(node, room, 'StandbyRooms');
+        const status = await this.#fetchRoom(node, room, 'StandbyRooms', section);
         if (status?.ProtectedCount === memberCount) standbys.push({ node, epoch: status.Epoch });
       }
       return standbys.length === 2 ? standbys.sort((a, b) => a.epoch - b.epoch).map(({ node }) => node) : undefined;
