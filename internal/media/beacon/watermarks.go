@@ -106,6 +106,8 @@ type Evidence struct {
 	Term Term
 	// SectionTimes holds, for each other section with senders, until when no media of it has been missed.
 	SectionTimes []eventloop.Time
+	// SectionRestartTime is when one of them with video last recovered from a failure, which starts a term for video.
+	SectionRestartTime eventloop.Time
 	// DeliveryTerm is the period in which the node's network has worked.
 	DeliveryTerm Term
 	// RejoinTime is when the client last rejoined. It then knew of every earlier failure.
@@ -192,9 +194,10 @@ func (w *Watermarks) Raise(evidence *Evidence, proof *Proof) Term {
 		w.provenAudio = term.confirm(w.provenAudio)
 	}
 	video := max(w.provenVideo, rejoinTime, min(evidence.PictureTime, delivery.End).Add(-maxCaptureError))
+	videoStart := max(term.Start, evidence.SectionRestartTime)
 	// A node that loses few packets looks like a slow link to each receiver, and may never end its term.
 	if !evidence.IsVideoStopped {
-		video = Term{term.Start, term.End.Add(-videoTermLag)}.confirm(video)
+		video = Term{videoStart, term.End.Add(-videoTermLag)}.confirm(video)
 	}
 	w.provenVideo = max(w.provenVideo, rejoinTime, min(video, evidence.ListedTime))
 	w.Audio, w.Video = max(w.Audio, w.provenAudio), max(w.Video, w.provenVideo)
@@ -203,7 +206,7 @@ func (w *Watermarks) Raise(evidence *Evidence, proof *Proof) Term {
 	if start := evidence.Term.Start; max(evidence.SpeechTime, evidence.RejoinTime) < start && w.Audio.Sub(start) < lostSpeechPeriod {
 		w.LostSpeech = min(maxLostSpeech, w.Audio.Sub(speechTime))
 	}
-	if term.End.Sub(term.Start) >= videoDeadline {
+	if term.End.Sub(videoStart) >= videoDeadline {
 		w.listTime = max(w.listTime, term.End.Add(-videoTermLag))
 	}
 	return term

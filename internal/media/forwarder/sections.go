@@ -15,9 +15,8 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-// maxRestorationWait ends the wait for a camera after its section's failure. Every receiver that still lacks it has
-// been told to rejoin by then.
-const maxRestorationWait = 3 * time.Second
+// reportTimeout without a section's report counts as a fault of the relay, since a takeover is shorter.
+const reportTimeout = 3 * time.Second
 
 // maxReportAge exceeds the age of the evidence from a working section in the farthest region.
 const maxReportAge = 500 * time.Millisecond
@@ -26,7 +25,7 @@ const maxReportAge = 500 * time.Millisecond
 //
 // One rule relates them to the watermarks: a section with senders holds every term at the time until which this
 // partition has missed none of its media. After a failure that is so again once the section has heard all its
-// microphones, and each of its cameras that is shown here has had a frame.
+// microphones. Each receiver's video must then resume, as after a failure of this section.
 type sectionSet struct {
 	room       *Room
 	isSpanning bool
@@ -41,6 +40,7 @@ type sectionSet struct {
 	heardTime eventloop.Time
 
 	// The other fields are a cache for the beacons, whose beacon.Evidence has the same.
+	restartTime                     eventloop.Time
 	provenTimes                     []eventloop.Time
 	silenceTime, excusedSilenceTime eventloop.Time
 }
@@ -54,6 +54,8 @@ type otherSection struct {
 	// term is the period in which its reports have arrived, and have all been of one of its own terms.
 	term       beacon.Term
 	provenTime eventloop.Time
+	// restartTime is the start of its latest term but the first, or 0.
+	restartTime eventloop.Time
 }
 
 // SetSections declares that the room spans nodes, or replaces its topology.
@@ -129,10 +131,25 @@ func (s *sectionSet) completeDemands(now eventloop.Time, demands []ingest.Demand
 			continue
 		}
 		track := s.room.egress.FindTrack(demand.ID)
-		if demand.NeedsChain = track.NeedsChain(now); isRestoring && track.FrameTime == 0 {
+		demand.NeedsChain = track.NeedsChain(now)
+		if isRestoring && track.FrameTime == 0 || demand.Urgency == keyframe.Recovery && s.isOverdueAfterRestart(now, demand.ID) {
 			demand.Urgency = max(demand.Urgency, keyframe.Outage)
 		}
 	}
+}
+
+// isOverdueAfterRestart reports whether a tile of track needs the request that its sender's new owner has reserved.
+func (s *sectionSet) isOverdueAfterRestart(now eventloop.Time, track protocol.Track) bool {
+	return slices.ContainsFunc(s.others, func(section otherSection) bool {
+		age := now.Sub(section.restartTime)
+		return age > ingest.ResumeWait && age < connection.RestorationTime &&
+			slices.ContainsFunc(section.VideoSenders, func(sender relay.VideoSender) bool { return sender.MemberID == track.MemberID })
+	})
+}
+
+// isAwaitingSubscribers reports whether the other sections' demands may not have reached this new owner yet.
+func (s *sectionSet) isAwaitingSubscribers(now eventloop.Time) bool {
+	return s.isSpanning && s.isInherited && now.Sub(s.room.openTime) < relay.ReplayPeriod
 }
 
 // sendReport tells the other sections this one's evidence, if this partition has the bridge.
@@ -141,7 +158,7 @@ func (s *sectionSet) sendReport(now eventloop.Time) {
 		return
 	}
 	for index := range s.others {
-		if now.Sub(s.others[index].reportTime) > maxRestorationWait {
+		if now.Sub(s.others[index].reportTime) > reportTimeout {
 			s.room.engine.Counters.OverdueSectionReports++
 		}
 	}
@@ -169,8 +186,12 @@ func (s *sectionSet) handleReport(report *relay.SectionReport) {
 	}
 	if section := s.findSection(report.Index); section != nil {
 		section.report, section.reportTime = report.Report, s.room.engine.worker.Loop.Now()
+		previousEnd := section.term.End
 		section.term.Extend(report.Term.End, maxInputGap)
 		section.term.Start = max(section.term.Start, report.Term.Start)
+		if section.provenTime = max(section.provenTime, section.term.End); previousEnd != 0 && section.term.Start > previousEnd {
+			section.restartTime = section.term.Start
+		}
 	}
 }
 
@@ -182,8 +203,8 @@ func (s *sectionSet) refreshCache(now eventloop.Time) {
 			section.provenTime = now
 			continue
 		}
-		if section.provenTime >= section.term.Start || s.areCamerasRestored(now, section) {
-			section.provenTime = max(section.provenTime, section.term.End)
+		if len(section.VideoSenders) > 0 {
+			s.restartTime = max(s.restartTime, section.restartTime)
 		}
 		s.provenTimes = append(s.provenTimes, section.provenTime)
 		s.silenceTime = min(s.silenceTime, section.report.SilenceTime)
@@ -196,18 +217,4 @@ func (s *sectionSet) isAnyMissing(now eventloop.Time) bool {
 	return slices.ContainsFunc(s.provenTimes, func(provenTime eventloop.Time) bool {
 		return now.Sub(provenTime) > maxReportAge && now.Sub(provenTime) < maxMissingTime
 	})
-}
-
-// areCamerasRestored reports whether each of the section's cameras that is shown here has had a frame in its term.
-func (s *sectionSet) areCamerasRestored(now eventloop.Time, section *otherSection) bool {
-	hasFrame := func(id protocol.MemberID, source protocol.Source) bool {
-		track := s.room.egress.FindTrack(protocol.Track{MemberID: id, Source: source})
-		return track != nil && track.FrameTime >= section.term.Start
-	}
-	isMissing := func(sender relay.VideoSender) bool {
-		camera := s.room.egress.FindTrack(protocol.Track{MemberID: sender.MemberID, Source: protocol.SourceCamera})
-		return sender.Publishing.Camera && !sender.HasOwnOutage && camera != nil && camera.IsShown() &&
-			!hasFrame(sender.MemberID, protocol.SourceCamera) && !hasFrame(sender.MemberID, protocol.SourceFallback)
-	}
-	return now.Sub(section.term.Start) > maxRestorationWait || !slices.ContainsFunc(section.VideoSenders, isMissing)
 }

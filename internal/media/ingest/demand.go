@@ -58,6 +58,3 @@ func (t *Track) HandleRemoteDemand(now eventloop.Time) {
 
 // HasLocalSender reports whether the sender's session is in this partition.
 func (t *Track) HasLocalSender() bool { return t.Sender != nil && !t.Sender.isMirror }
-
-// IsShown reports whether this partition has a tile of the track.
-func (t *Track) IsShown() bool { return t.audience.CountTiles() > 0 }

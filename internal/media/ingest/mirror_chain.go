@@ -7,6 +7,9 @@ import (
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
+// HasCamera reports whether the camera is published.
+func (u *Uplink) HasCamera() bool { return u.tracks[0].isPublished }
+
 // HasScreen reports whether the sender shares its screen.
 func (s *SenderState) HasScreen() bool { return s.publishing.Screen }
 

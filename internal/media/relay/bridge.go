@@ -45,10 +45,11 @@ type Config struct {
 
 // Bridge connects one section's owner to the others. It belongs to the event loop of the section's first partition.
 type Bridge struct {
-	config   Config
-	topology Topology
-	receiver channel.Receiver
-	greeting []byte
+	config    Config
+	topology  Topology
+	receiver  channel.Receiver
+	greeting  []byte
+	startTime eventloop.Time
 
 	// peers has the latest known owner of each other section, and origins has every section, this one included.
 	peers       map[int]*peer
@@ -82,7 +83,7 @@ type peer struct {
 // NewBridge returns a Bridge that subscribes to the other sections of topology.
 func NewBridge(config Config, topology Topology) *Bridge {
 	b := &Bridge{
-		config: config, receiver: topology.Own.getReceiver(topology.Name),
+		config: config, startTime: config.Loop.Now(), receiver: topology.Own.getReceiver(topology.Name),
 		peers: map[int]*peer{}, peersBySalt: map[channel.Salt]*peer{}, origins: map[int]*origin{},
 		partitionDemands: map[int][]ingest.Demand{},
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/curvato/steadycall/internal/media/frames"
 	"github.com/curvato/steadycall/internal/media/ingest"
 	"github.com/curvato/steadycall/internal/media/keyframe"
+	"github.com/curvato/steadycall/internal/media/relay/channel"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -22,6 +23,9 @@ const (
 	// keyframeMargin covers a subscriber's wait for the rest of a keyframe, and for its next tick.
 	keyframeMargin = 100 * time.Millisecond
 )
+
+// ReplayPeriod is how long after a takeover a subscriber gets all that the new owner has published.
+const ReplayPeriod = channel.MaxAge
 
 // subscriber is a section that gets the media of one origin from this one.
 type subscriber struct {
@@ -72,14 +76,21 @@ func (o *origin) openSubscriber(now eventloop.Time, p *peer) *subscriber {
 	return s
 }
 
-// handleSubscribe follows the subscriber's demands. One whose parent has failed gets what it has missed.
+// handleSubscribe follows the subscriber's demands. One whose parent has failed gets what it has missed. So does one that
+// knew this section's previous owner, since the keyframes after a takeover can precede a distant subscription.
 func (b *Bridge) handleSubscribe(o *origin, p *peer, m *message) {
 	s := o.openSubscriber(b.config.Loop.Now(), p)
 	if s.isStarted {
 		return
 	}
 	s.isStarted = true
-	if m.owner != o.owner || m.serial == 0 {
+	knownSerial := m.serial
+	switch {
+	case m.serial == 0:
+		return
+	case m.owner.epoch < o.owner.epoch && b.config.Loop.Now().Sub(b.startTime) < ReplayPeriod:
+		knownSerial = 0
+	case m.owner != o.owner:
 		return
 	}
 	for _, f := range s.feeds {
@@ -87,7 +98,7 @@ func (b *Bridge) handleSubscribe(o *origin, p *peer, m *message) {
 	}
 	for index := range o.history {
 		missed := &o.history[index].message
-		if source := o.sources[missed.entry.MemberID]; missed.serial > m.serial && source != nil {
+		if source := o.sources[missed.entry.MemberID]; missed.serial > knownSerial && source != nil {
 			b.forwardMessage(s, source, missed)
 		}
 	}
