@@ -32,8 +32,8 @@ const (
 	causeExternal
 )
 
-// hasExternalDelay reports whether the link's delay has lately persisted at a rate that cannot have caused it.
-func (e *BacklogEstimator) hasExternalDelay(now eventloop.Time) bool { return now < e.externalUntil }
+// HasExternalDelay reports whether the link's delay has lately persisted at a rate that cannot have caused it.
+func (e *BacklogEstimator) HasExternalDelay(now eventloop.Time) bool { return now < e.externalUntil }
 
 // handleExternalDelay bounds the cuts that an external delay causes. While that delay grows, each sample is below
 // the rate that was sent, however low that is. The first cuts stay, since the other traffic may be calls that yield too.
@@ -44,7 +44,7 @@ func (e *BacklogEstimator) handleExternalDelay(now eventloop.Time) {
 		return
 	}
 	isBelowMinimum := e.capacity < minSharedCapacity
-	if !isBelowMinimum && (e.queue.startTime == 0 || !e.hasExternalDelay(now)) {
+	if !isBelowMinimum && (e.queue.startTime == 0 || !e.HasExternalDelay(now)) {
 		return
 	}
 	switch e.meter.classifyDelay() {
@@ -54,7 +54,7 @@ func (e *BacklogEstimator) handleExternalDelay(now eventloop.Time) {
 		e.externalUntil = 0
 	case causeUnknown:
 	}
-	if !e.hasExternalDelay(now) {
+	if !e.HasExternalDelay(now) {
 		return
 	}
 	e.queue.sharedUntil = max(e.queue.sharedUntil, now.Add(externalHoldTime))

@@ -9,13 +9,17 @@ import (
 	"github.com/curvato/steadycall/internal/media/egress/audio"
 	"github.com/curvato/steadycall/internal/media/frames"
 	"github.com/curvato/steadycall/internal/media/ingest"
-	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
 
-// screenLinkShare of a receiver's estimate, less its audio, is for the layer. Less lowers the quality for more receivers of the layer.
-const screenLinkShare = 0.72
+const (
+	// screenLinkShare of a receiver's estimate, less its audio, is for a screen's lowest layer. Less lowers the
+	// quality for more receivers of the layer, and more leaves no room to catch up after a collapse.
+	screenLinkShare = 0.4
+	// minScreenLimit is the least to which one receiver's steady rate takes that layer.
+	minScreenLimit = 75 * bwe.Kbps
+)
 
 // track is a track with the tiles of one room that show it. It is that track's audience.
 type track struct {
@@ -89,8 +93,7 @@ func (t *tile) getScreenLimit(now eventloop.Time) bwe.Bitrate {
 	case t.target.Layer == 0 && (t.layer != 0 || t.isRestoring(now)):
 		return ingest.RoundScreenLimit(link.Estimate.Scale(ingest.ScreenKeyframeShare))
 	default:
-		// One receiver does not take the layer below half of its bitrate.
 		bitrate := link.Estimate.Scale(screenLinkShare) - audio.StreamBitrate
-		return ingest.RoundScreenLimit(max(bitrate, profile.ScreenDefaults[0].Bitrate.Scale(ingest.MinLayerShare)))
+		return ingest.RoundScreenLimit(max(bitrate, minScreenLimit))
 	}
 }

@@ -119,11 +119,12 @@ func (u *Uplink) appendNACKs(compound []byte, now eventloop.Time) []byte {
 // its latest packets. They leave as one burst, which measures the uplink; that
 // layer's frames are single packets and measure nothing.
 func (u *Uplink) appendProbeRequest(compound []byte, now eventloop.Time) []byte {
-	engine, stream := u.engine, u.streams[0][0]
+	engine, stream, canProbe := u.engine, u.streams[0][0], u.encodings.isUncongested(now)
 	if !u.encodings.isCameraLayerActive(0) {
-		stream = u.streams[fallbackTrack][0]
+		// Without these bursts, classifyQueue could not tell a competing flow from a slow link.
+		stream, canProbe = u.streams[fallbackTrack][0], canProbe || u.steering.standing.windowCount > 0
 	}
-	if stream == nil || !u.encodings.isHeldToLowestLayer(now) || !u.encodings.isUncongested(now) {
+	if stream == nil || !u.encodings.isHeldToLowestLayer(now) || !canProbe {
 		return compound
 	}
 	engine.Sequences = engine.Sequences[:0]

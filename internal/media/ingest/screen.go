@@ -17,8 +17,8 @@ const (
 	ScreenKeyframeShare = 0.15
 	// screenLimitStep is the resolution of the limit. Its lowest value is two steps.
 	screenLimitStep = 25 * bwe.Kbps
-	// screenLimitHoldTime delays a higher limit, which also covers the keyframes of a layer that restarts.
-	screenLimitHoldTime = time.Second
+	// screenLimitHoldTime delays a higher limit, since a link that has just recovered often falls again.
+	screenLimitHoldTime = 4 * time.Second
 )
 
 // A screen's layer counts as turned off once another has overtaken it by screenStopTime and screenStopFrames.

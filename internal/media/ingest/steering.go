@@ -28,15 +28,8 @@ const (
 	// minUplinkLimit stops every upper layer. A lower REMB would also starve the
 	// lowest one, because a browser paces video at that rate less its audio.
 	minUplinkLimit = 280 * bwe.Kbps
-
-	// A standing queue that outlasts maxSteeredQueueTime means that the sender ignores
-	// the limit, or competes with another flow. It then gets the raw feedback for rawFeedbackTime.
-	maxSteeredQueueTime = 2 * time.Second
-	rawFeedbackTime     = 10 * time.Second
-	// Under slowUplinkEstimate a sender that obeys the lowest limit drains its queue only slowly, and has maxSlowQueueTime.
-	// Raw feedback would take its own estimate so low that video waits for seconds in its pacer.
+	// Under slowUplinkEstimate a sender that obeys the lowest limit drains its queue only slowly.
 	slowUplinkEstimate = minUplinkLimit * 3 / 2
-	maxSlowQueueTime   = 6 * time.Second
 
 	// maxReportedGap bounds the packets that one gap in the sequence counts as lost.
 	maxReportedGap = 32
@@ -82,11 +75,12 @@ type steering struct {
 	lossTime eventloop.Time
 
 	isActive bool
-	// standingStart is 0 unless there is a standing queue. congestionTime is when there last was any queue.
-	standingStart  eventloop.Time
+	standing standingQueue
+	// congestionTime is when the sender last built a queue.
 	congestionTime eventloop.Time
-	rawUntil       eventloop.Time
-	steadiness     steadiness
+	// Until rawUntil the sender counts as ignoring its limit, and until competitionUntil as sharing its link.
+	rawUntil, competitionUntil eventloop.Time
+	steadiness                 steadiness
 	// restorationEnd is the latest end of the restriction to the lowest layers after a takeover, or 0.
 	restorationEnd eventloop.Time
 	// limit is the value of the latest REMB, which is repeated repeatCount more times.
@@ -133,7 +127,7 @@ func (s *steering) getQueueDelay() time.Duration {
 	return s.estimator.GetQueueDelay() - s.estimator.GetJitter()
 }
 
-func (s *steering) isDraining() bool { return s.getQueueDelay() > drainingQueueDelay }
+func (s *steering) isDraining() bool { return s.getOwnQueueDelay() > drainingQueueDelay }
 
 func (s *steering) isSteered(now eventloop.Time) bool { return s.isActive && now >= s.rawUntil }
 
@@ -186,19 +180,11 @@ func (s *steering) isUpdateDue(now eventloop.Time) bool {
 
 func (s *steering) updateEstimate(now eventloop.Time) {
 	s.estimator.HandleFeedback(now, s.results)
+	s.classifyQueue(now)
 	s.results, s.updateTime = s.results[:0], now
 	s.isActive = s.isActive || s.recentLossCount > activatingLossCount || s.getQueueDelay() > activatingQueueDelay
 	s.steadiness.addSample(now, s.getQueueDelay(), s.recentLossCount > activatingLossCount)
-	switch {
-	case s.getQueueDelay() < standingQueueDelay:
-		s.standingStart = 0
-	case s.standingStart == 0:
-		s.standingStart = now
-	case now.Sub(s.standingStart) > maxSlowQueueTime,
-		now.Sub(s.standingStart) > maxSteeredQueueTime && s.estimator.GetEstimate() > slowUplinkEstimate:
-		s.rawUntil = now.Add(rawFeedbackTime)
-	}
-	if s.getQueueDelay() < congestedQueueDelay {
+	if s.getOwnQueueDelay() < congestedQueueDelay {
 		return
 	}
 	s.congestionTime = now
