@@ -14,6 +14,9 @@ const (
 	// standing queue for the path's own delay.
 	delayBinCount = 20
 	unknownDelay  = time.Duration(math.MaxInt64)
+	// A stream with minDenseCount packets in a bin is on a link that needs at most maxOwnDelay for one of its frames.
+	minDenseCount = 45
+	maxOwnDelay   = 15 * time.Millisecond
 	// maxBaselineError exceeds the errors of a send time and of the feedback's arrival time on a busy event loop.
 	maxBaselineError = 100 * time.Millisecond
 )
@@ -32,8 +35,11 @@ type delayBaseline struct {
 
 type delayBin struct {
 	minimum time.Duration
-	sum     time.Duration
-	count   int
+	// sum adds each delay's excess over the minimum so far.
+	sum time.Duration
+	// meanSum adds each delay's excess over firstDelay.
+	firstDelay, meanSum time.Duration
+	count               int
 }
 
 // addDelay records the one-way delay of a packet, less its serialization time.
@@ -48,10 +54,12 @@ func (d *delayBaseline) addDelay(arrivalTime, delay time.Duration) {
 		*bin = delayBin{}
 		d.recomputeBaseline()
 	}
-	if bin.count == 0 || delay < bin.minimum {
-		bin.minimum = delay
+	if bin.count == 0 {
+		bin.minimum, bin.firstDelay = delay, delay
 	}
+	bin.minimum = min(bin.minimum, delay)
 	bin.sum += delay - bin.minimum
+	bin.meanSum += delay - bin.firstDelay
 	bin.count++
 	d.minimum = min(d.minimum, delay)
 }
@@ -59,17 +67,23 @@ func (d *delayBaseline) addDelay(arrivalTime, delay time.Duration) {
 // recomputeBaseline takes the jitter from the bin with the lowest mean, which our own bursts disturb least.
 func (d *delayBaseline) recomputeBaseline() {
 	d.minimum = unknownDelay
-	jitter := 10 * time.Millisecond
-	hasJitter := false
+	jitter, lowestMean := 10*time.Millisecond, unknownDelay
+	hasJitter, isDense := false, false
 	for _, bin := range d.bins {
 		if bin.count > 0 {
 			d.minimum = min(d.minimum, bin.minimum)
 		}
+		isDense = isDense || bin.count >= minDenseCount
 		if bin.count >= 15 {
 			if mean := bin.sum / time.Duration(bin.count); !hasJitter || mean < jitter {
 				jitter, hasJitter = mean, true
 			}
+			lowestMean = min(lowestMean, bin.firstDelay+bin.meanSum/time.Duration(bin.count))
 		}
+	}
+	// A path that keeps the order of packets delays a dense stream by nearly its whole jitter, with little variation.
+	if isDense {
+		jitter = max(jitter, lowestMean-d.minimum-maxOwnDelay)
 	}
 	d.margin = min(2*jitter+5*time.Millisecond, 100*time.Millisecond)
 }

@@ -18,7 +18,7 @@ const (
 	// quality for more receivers of the layer, and more leaves no room to catch up after a collapse.
 	screenLinkShare = 0.4
 	// minScreenLimit is the least to which one receiver's steady rate takes that layer.
-	minScreenLimit = 75 * bwe.Kbps
+	minScreenLimit = 100 * bwe.Kbps
 )
 
 // track is a track with the tiles of one room that show it. It is that track's audience.

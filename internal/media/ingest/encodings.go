@@ -75,6 +75,8 @@ type encodingControl struct {
 	screenLimit     bwe.Bitrate
 	screenLimitTime eventloop.Time
 	screenTrial     screenTrial
+	// screenSettledTime is when the screen's upper layer was last stopped by the node, or running.
+	screenSettledTime eventloop.Time
 	// fallbackTime is when a tile last needed the fallback stream.
 	fallbackTime eventloop.Time
 	// HasUncoveredTile means that a tile of the camera has no fallback stream.
@@ -175,6 +177,7 @@ func (c *encodingControl) updateDemand(now eventloop.Time) {
 		}
 	}
 	c.pollScreenTrial(now)
+	c.updateScreenSettledTime(now)
 	hasChanged := c.updateFallback(now) || needsVP8 != c.encodings.NeedsVP8
 	c.encodings.NeedsVP8 = needsVP8
 	if c.fitUplink(now) || hasChanged || c.isUnsent {
@@ -232,6 +235,9 @@ func (c *encodingControl) fitTrack(now eventloop.Time, index int, encodings *[]p
 			}
 			if source.IsScreen() && layer == 0 {
 				bitrate = mergeLimits(bitrate, c.screenLimit)
+			}
+			if source.IsScreen() && layer > 0 {
+				bitrate -= c.getProbeOffset(now)
 			}
 			if cost += bitrate; bitrate < fullBitrate {
 				next.MaxBitrate = int64(bitrate)

@@ -124,6 +124,31 @@ func (c *encodingControl) pollScreenTrial(now eventloop.Time) {
 	}
 }
 
+// Chromium starts a screen's upper layer after a probe, and repeats a lost one only after 5 s or more. It also probes
+// when its encoders' limit changes, at up to twice its estimate. So while that layer is missing,
+// its limit alternates by probeOffset every probeRetryInterval, for at most maxProbeRetryTime.
+const (
+	probeOffset        = bwe.Kbps
+	probeRetryInterval = 600 * time.Millisecond
+	maxProbeRetryTime  = 10 * time.Second
+)
+
+func (c *encodingControl) updateScreenSettledTime(now eventloop.Time) {
+	screen := c.uplink.tracks[1]
+	if upper := &screen.Layers[1]; !screen.isPublished || !c.encodings.Screen[1].IsActive || upper.stream == nil ||
+		upper.isScreenLayerRunning(now) {
+		c.screenSettledTime = now
+	}
+}
+
+// getProbeOffset returns the present reduction of the upper layer's limit.
+func (c *encodingControl) getProbeOffset(now eventloop.Time) bwe.Bitrate {
+	if waitTime := now.Sub(c.screenSettledTime); waitTime < maxProbeRetryTime && waitTime/probeRetryInterval%2 == 1 {
+		return probeOffset
+	}
+	return 0
+}
+
 // preservesSenderEstimate reports whether transport feedback names only the latest packet, so that the sender's probes yield no result.
 // Chromium probes at twice the bitrate of its active layers, and lowers its estimate to the result. While no tile needs an upper
 // layer, that is too low to restart a screen's, and one lost probe then delays the restart by 5 to 12 s.
