@@ -25,7 +25,7 @@ The round trip overlaps the client's own. A hung standby delays such a sender by
 
 - A sender is attached when its owner and the store are lost, and no resume or reattachment follows. The gap stays, since its last message may have reached no standby. The black-box checker reports it if it comes over 3 s after the fault.
   So does a restore without surviving nodes, for a sender that never returns.
-- The fix adds one unreported loss, of the kind that a lost join already had. A standby is cut off for over 600 ms, and misses a sender's resume. The store and every other holder are then lost, and nobody who saw the message returns.
+- The review below brought the gap back for a silent owner, and for any second fault of a node.
 
 **Tests.** `internal/sfu/control/data_absent_sender_test.go`. All 12 cases of absent senders and two of the four restores fail without the fix. A build that never clears the index fails the two tests of a returning sender.
 
@@ -35,3 +35,21 @@ A sender had resumed, and its removal committed before the log's last page arriv
 
 **A second miss.** With that fix, seed 1007 had no gap, but seed 1006 **failed with 2 violations**. After the restore, an absent sender was removed by an `end`, and the gap also went to two members that had joined since.
 A loss record now exempts those who joined after the loss of the store (`LastAffectedID`). Seed 1006 has not run since that change.
+
+## Review: the silent loss that the fix had added
+
+A standby is cut off or paused for over 600 ms, and misses a sender's resume. The store and the owner are then lost, and nobody who saw the message returns.
+The standby's `FinalDataIndex` was outdated, so the room got no gap. A provisional resume's position had the same fault, if its sender went back to the earlier owner.
+The owner had taken a timeout for an acknowledgement.
+
+| Option | Verdict |
+|---|---|
+| The owner waits until a silent standby acknowledges, restarts or is retired | One dead host stops a returning sender's chat until an operator acts. |
+| Trust the index after the owner's connection has closed | The other standby can have claimed the room, and be lost with the store. |
+| Remove `FinalDataIndex` | It closes every case, and brings back the gaps of seed 1006 after a plain crash. |
+| **Trust it only if the successor has stayed in contact with every node, apart from the owner's exit** | Chosen. Contact counts from a second before the replica's last message until the claim. A successor does not replicate an inherited index. |
+
+All five cases of `TestLostMessageOfASenderWhoseResumeAStandbyHasMissedIsReported` lose the message silently without the rule.
+
+**What remains.** A firewall resets the owner's connections to the other nodes, and no other node's. The owner continues with the store, and both are destroyed before the partition heals.
+Each survivor then has the inputs of a crash of that process, so a design that reports this loss also sends a gap after every such crash. A member that joins in that partition was always lost in the same way.

@@ -3,6 +3,7 @@ package control_test
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -191,4 +192,64 @@ func TestSenderThatIsRemovedDuringTheLoadOfTheLogCausesNoGap(t *testing.T) {
 	waitForMemberCount(c, receiver, 1)
 	checkDataTexts(t, expected, receiver)
 	checkDataGapCount(t, 0, receiver)
+}
+
+// The surviving standby has seen the sender detach, and misses its return.
+func TestLostMessageOfASenderWhoseResumeAStandbyHasMissedIsReported(t *testing.T) {
+	for name, test := range map[string]struct {
+		isPaused, hasResets, isOtherStandbyLost bool
+	}{
+		"both standbys are cut off":                  {},
+		"both standbys are paused":                   {isPaused: true},
+		"one is cut off, and the other is lost":      {isOtherStandbyLost: true},
+		"one is paused, and the other is lost":       {isPaused: true, isOtherStandbyLost: true},
+		"one gets resets, and the other one is lost": {hasResets: true, isOtherStandbyLost: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := controltest.New(t, controltest.Options{})
+			clients := c.StartRoom(room, 2)
+			sender, receiver := clients[0], clients[1]
+			closeConnection(c, receiver)
+			closeConnection(c, sender)
+			owner, _ := c.GetRoles(room)
+			survivors := c.ListStandbys(room)
+			lost := []*process{owner}
+			if test.isOtherStandbyLost {
+				survivors, lost = survivors[:1], append(lost, survivors[1])
+			}
+			for _, survivor := range survivors {
+				survivor.SetPaused(test.isPaused)
+				survivor.IsStoreBlocked = true
+				survivor.SetBlockedPeers(slices.Concat(lost, c.Gateways)...)
+				if test.hasResets {
+					survivor.RefusedPeers = slices.Concat(lost, c.Gateways)
+					survivor.ResetConnection(owner)
+				}
+			}
+			sender.IsOffline = false
+			expected := sendNumberedData(c, sender, "lost ", 1, time.Second)
+			checkDataTexts(t, expected, sender)
+			closeConnection(c, sender)
+			for _, node := range lost {
+				for _, survivor := range survivors {
+					node.ResetConnection(survivor)
+				}
+				node.Kill()
+			}
+			loseStore(c, memstore.New())
+			healPartition(c)
+			for _, survivor := range survivors {
+				survivor.SetPaused(false)
+			}
+			for _, node := range lost {
+				node.Restart()
+			}
+			c.Loop.RunFor(8 * time.Second)
+			receiver.IsOffline = false
+			waitForMemberCount(c, receiver, 1)
+			checkDataTexts(t, nil, receiver)
+			checkDataGapCount(t, 1, receiver)
+		})
+	}
 }

@@ -32,6 +32,9 @@ func (s *standbyRoom) promote(isPlanned bool) {
 	// The retention continues from the latest replication. Time without an owner does not count.
 	status.Data.Clock += min(now.Sub(status.ReceiveTime), roomTickInterval)
 	r.roster.Inherit(status.RosterVersion, status.Data)
+	// The latest message may have waited in a buffer until the end of an interruption.
+	contactTime, previousOwner := status.ReceiveTime.Add(-roomTickInterval), s.owner.Address
+	r.roster.SetContactCheck(func() bool { return n.monitor.HasLostContact(contactTime, previousOwner) })
 	r.expectedCount = status.ReservedCount
 	if status.HintLifetime > 0 {
 		r.isHinted, r.growthEndTime = true, status.ReceiveTime.Add(status.HintLifetime)

@@ -57,6 +57,8 @@ type senderState struct {
 	isRestarted bool
 	// resumeIndex is the position of the latest resume at this owner, and at least 1. It is 0 without one.
 	resumeIndex uint64
+	// inheritedIndex is the replica's FinalDataIndex. It is not replicated further, because it may be outdated.
+	inheritedIndex uint64
 	// isBlocked means that a standby may still have a FinalDataIndex. blockedCallbacks holds the member's messages
 	// meanwhile, and a leave that follows them.
 	isBlocked        bool

@@ -11,6 +11,7 @@ import (
 // A message is lost if it reached no standby, and its owner was lost with the store. No server then knows that it
 // existed, but its sender has seen its index. So the members' positions decide whether the room is told of a gap.
 // A sender that is detached or leaving may never show its position, so its owner replicates a FinalDataIndex instead.
+// A successor relies on that only if it has stayed in contact with every node, since the sender may have resumed at any.
 
 // lossEvidence is what the members have shown this owner.
 type lossEvidence struct {
@@ -21,6 +22,13 @@ type lossEvidence struct {
 	generationID string
 	// lossIndex is the index of that loss.
 	lossIndex uint64
+	// hasLostContact reports whether another owner may have continued beyond the replica. It is nil without a takeover.
+	hasLostContact func() bool
+}
+
+// SetContactCheck takes lossEvidence.hasLostContact, which is called at the claim.
+func (r *Room) SetContactCheck(hasLostContact func() bool) {
+	r.data.loss.hasLostContact = hasLostContact
 }
 
 func (r *Room) setDataGeneration() {
@@ -36,10 +44,23 @@ func (r *Room) loadUnverifiedSenders() {
 		return
 	}
 	r.data.loss.unverified = map[protocol.MemberID]*Member{}
+	hasLostContact := r.data.loss.hasLostContact != nil && r.data.loss.hasLostContact()
 	for _, record := range r.writer.Committed.ListRecords() {
-		if uint64(record.ID) <= version && record.Rights.CanSendData {
-			r.data.loss.unverified[record.ID] = r.members.Get(record.ID)
+		if uint64(record.ID) > version || !record.Rights.CanSendData {
+			continue
 		}
+		m := r.members.Get(record.ID)
+		r.data.loss.unverified[record.ID] = m
+		if hasLostContact {
+			m.discardEarlierPositions()
+		}
+	}
+}
+
+// discardEarlierPositions keeps only the position of a resume whose connection is open, or has asked to leave.
+func (m *Member) discardEarlierPositions() {
+	if m.sender.inheritedIndex = 0; m.attachment == nil && !m.state.IsLeaving {
+		m.sender.resumeIndex = 0
 	}
 }
 
@@ -67,9 +88,9 @@ func (m *Member) recordResumePosition(index uint64) {
 	}
 }
 
-// hasKnownPosition reports whether the log has the index of the member's latest resume, or else its FinalDataIndex.
+// hasKnownPosition reports whether the log has the index of the member's latest resume, or else its inheritedIndex.
 func (m *Member) hasKnownPosition() bool {
-	log, index := m.room.data.log, cmp.Or(m.sender.resumeIndex, m.state.FinalDataIndex)
+	log, index := m.room.data.log, cmp.Or(m.sender.resumeIndex, m.sender.inheritedIndex)
 	return index != 0 && log.IsLoaded() && log.IsKnownIndex(index)
 }
 

@@ -85,6 +85,7 @@ func (r *Room) visitMembers(visit func(*Member)) {
 func (r *Room) InheritMember(state *wire.MemberState, failureTime eventloop.Time) {
 	m := r.addMember(&state.Record)
 	m.state, m.presenceTime = *state, m.presenceTime.Add(-state.AbsenceDuration)
+	m.sender.inheritedIndex, m.state.FinalDataIndex = state.FinalDataIndex, 0
 	if !m.isLocal() {
 		return
 	}
