@@ -29,15 +29,16 @@ const (
 )
 
 var (
-	faultList  = flag.String("faults", strings.Join(cluster.ListFaultNames(), ","), "the faults of a round")
-	roundCount = flag.Int("rounds", 1, "how often each fault is injected")
-	seed       = flag.Uint64("seed", rand.Uint64N(1e9), "draws the order, targets and durations of the faults")
-	scale      = flag.Int("scale", 1, "multiplies the rooms; 1 has about 130 clients")
-	nodeCount  = flag.Int("nodes", 5, "the number of forwarding nodes")
-	flagList   = flag.String("server-flags", "", "further flags of every server process, separated by spaces")
-	executable = flag.String("executable", "", "a server binary to use in place of a build of this checkout")
-	directory  = flag.String("output-directory", "", "a new directory for the record and logs (default: a temporary one)")
-	recordPath = flag.String("check", "", "check this record of an earlier run, and start nothing")
+	faultList   = flag.String("faults", strings.Join(cluster.ListFaultNames(), ","), "the faults of a round")
+	roundCount  = flag.Int("rounds", 1, "how often each fault is injected")
+	seed        = flag.Uint64("seed", rand.Uint64N(1e9), "draws the order, targets and durations of the faults")
+	scale       = flag.Int("scale", 1, "multiplies the rooms; 1 has about 160 clients")
+	nodeCount   = flag.Int("nodes", 5, "the number of forwarding nodes")
+	sectionSize = flag.Int("section-size", 0, "divide every room into sections of this size, so that it spans nodes")
+	flagList    = flag.String("server-flags", "", "further flags of every server process, separated by spaces")
+	executable  = flag.String("executable", "", "a server binary to use in place of a build of this checkout")
+	directory   = flag.String("output-directory", "", "a new directory for the record and logs (default: a temporary one)")
+	recordPath  = flag.String("check", "", "check this record of an earlier run, and start nothing")
 )
 
 var errViolation = errors.New("a promise was broken")
@@ -102,6 +103,11 @@ func runCommand(name string, arguments ...string) error {
 
 func runCluster() error {
 	fmt.Printf("seed %d, output in %s\n", *seed, *directory)
+	if *sectionSize > 0 {
+		if err := os.Setenv("TESTBED_SECTION_SIZE", fmt.Sprint(*sectionSize)); err != nil {
+			return err
+		}
+	}
 	recorder := record.NewRecorder()
 	servers, err := cluster.Start(cluster.Options{
 		Executable: *executable, Directory: *directory, Flags: strings.Fields(*flagList),

@@ -1,5 +1,5 @@
 // Package checker checks the record of a black-box run against the promises of the README, docs/protocol.md,
-// docs/server-api.md, docs/failover.md and docs/consistency.md. It uses no code of the product.
+// docs/server-api.md, docs/hosts.md, docs/failover.md and docs/consistency.md. It uses no code of the product.
 package checker
 
 import (
@@ -24,6 +24,19 @@ type session struct {
 	// startTime dates its first request, and joinTime its first "joined".
 	startTime, joinTime    time.Duration
 	leaveTime, abandonTime time.Duration
+	// admissionTime dates its first "joined" with a roster in which it does not wait.
+	admissionTime time.Duration
+}
+
+func (s *session) hasWaited() bool { return s.admissionTime > s.joinTime }
+
+func (s *session) isSDK() bool { return s.events[0].Connection == 0 }
+
+// isWaitingGuest reports whether joined has the entry of its own member, and that waits.
+func isWaitingGuest(joined *record.Joined) bool {
+	return slices.ContainsFunc(joined.Members, func(member record.Member) bool {
+		return member.ID == joined.MemberID && member.IsWaiting
+	})
 }
 
 func (s *session) String() string {
@@ -40,6 +53,7 @@ type room struct {
 	messages map[string]*message
 	// requests are the mutes, removals and ends.
 	requests []*record.Event
+	writes   map[setting][]*write
 	// firstRequests has the first message of each connection.
 	firstRequests map[int64]*record.Event
 }
@@ -62,7 +76,7 @@ func CheckRecord(events []*record.Event) *Report {
 		if rooms[event.Room] == nil {
 			rooms[event.Room] = &room{
 				checker: c, name: event.Room, sessions: map[string]*session{},
-				messages: map[string]*message{}, firstRequests: map[int64]*record.Event{},
+				messages: map[string]*message{}, firstRequests: map[int64]*record.Event{}, writes: map[setting][]*write{},
 			}
 		}
 		c.countEvent(event)
@@ -78,7 +92,7 @@ func CheckRecord(events []*record.Event) *Report {
 
 func (r *room) addEvent(event *record.Event) {
 	r.events = append(r.events, event)
-	if event.Call != nil && event.Call.Operation != "members" {
+	if event.Call != nil && slices.Contains([]string{"mute", "remove", "end"}, event.Call.Operation) {
 		r.requests = append(r.requests, event)
 	}
 	if event.Session == "" {
@@ -88,7 +102,7 @@ func (r *room) addEvent(event *record.Event) {
 	if s == nil {
 		s = &session{
 			name: event.Session, identity: event.Identity,
-			startTime: event.Time, joinTime: never, leaveTime: never, abandonTime: never,
+			startTime: event.Time, joinTime: never, leaveTime: never, abandonTime: never, admissionTime: never,
 		}
 		r.sessions[event.Session] = s
 	}
@@ -101,6 +115,9 @@ func (r *room) addEvent(event *record.Event) {
 	case event.IsAbandoned:
 		s.abandonTime = min(s.abandonTime, event.Time)
 	}
+	if joined := getJoined(event); joined != nil && (joined.Members != nil || event.Time == s.joinTime) && !isWaitingGuest(joined) {
+		s.admissionTime = min(s.admissionTime, event.Time)
+	}
 	if event.Sent != nil && event.Sent.Leave != nil {
 		s.leaveTime = min(s.leaveTime, event.Time)
 	}
@@ -108,14 +125,18 @@ func (r *room) addEvent(event *record.Event) {
 
 func (r *room) checkRoom() {
 	r.collectMessages()
+	r.collectWrites()
 	histories := r.buildHistories()
 	for _, h := range histories {
 		h.checkRoster()
 		h.checkMembership()
 		h.checkRequests()
+		h.checkHosts()
 	}
 	r.checkTokens()
 	r.checkData()
+	r.checkAudio()
+	r.checkWaitingGuests()
 	r.checkWebhooks(histories)
 	r.checkProgress()
 }
@@ -129,8 +150,16 @@ func (r *room) checkProgress() {
 		}
 		if refusal := getError(event); refusal != nil {
 			isFinal := slices.Contains([]string{"left", "stale-attempt", "token-expired", "invalid-token"}, refusal.Code)
-			r.expect(Progress, event.Time, isFinal || refusal.RetryAfterMs > 0,
-				"%s got %+v", r.sessions[event.Session], refusal)
+			s := r.sessions[event.Session]
+			isForGuest := refusal.Code == "room-locked" && len(r.writes) > 0 ||
+				refusal.Code == "forbidden" && !refusal.IsFatal && (s.hasWaited() || len(r.writes[setting{s.identity, "demoted"}]) > 0)
+			r.expect(Progress, event.Time, isFinal || isForGuest || refusal.RetryAfterMs > 0, "%s got %+v", s, refusal)
+		}
+		if event.Received != nil && event.Received.CommandResult != nil {
+			// A loss can have ended the sender or the target.
+			s, refusal := r.sessions[event.Session], event.Received.CommandResult.Error
+			r.expect(Progress, event.Time, refusal == nil || refusal.Code == "unavailable" || r.hasDestructionBetween(r.events[0].Time, event.Time),
+				"a command of %s got %+v", s, refusal)
 		}
 		if call := event.Call; call != nil {
 			r.expect(Progress, event.Time, slices.Contains([]int{0, 200, 202, 404, 503}, call.Status), "%+v", call)
@@ -165,6 +194,17 @@ func (c *checker) hasLossBetween(start, end time.Duration) bool {
 	})
 }
 
+// hasDestructionBetween is hasLossBetween for the faults that also end every copy.
+func (c *checker) hasDestructionBetween(start, end time.Duration) bool {
+	return slices.ContainsFunc(c.faults, func(event *record.Event) bool {
+		return destroysCopies(event.Fault) && event.Fault.StartTime <= end && event.Time >= start
+	})
+}
+
+func destroysCopies(fault *record.Fault) bool {
+	return fault.Loss == record.LossSinceBackup || fault.Loss == record.LossOfEverything
+}
+
 // countLosses returns how often the store had been lost at instant.
 func (c *checker) countLosses(instant time.Duration) (count int) {
 	for _, event := range c.faults {
@@ -187,6 +227,8 @@ func (c *checker) countEvent(event *record.Event) {
 		c.report.EventCounts["joined, confirmed"]++
 	case event.Received != nil && event.Received.DataGap != nil:
 		c.report.EventCounts["dataGap after "+c.getFaultName(event.Time)]++
+	case event.Received != nil && event.Received.CommandResult != nil:
+		c.report.EventCounts[fmt.Sprint("commandResult, refused: ", event.Received.CommandResult.Error != nil)]++
 	case event.Fault != nil:
 		c.report.EventCounts["faults"]++
 	}

@@ -20,6 +20,15 @@ func (m *message) isFor(s *session) bool { return len(m.To) == 0 || slices.Conta
 
 // collectMessages fills r.messages.
 func (r *room) collectMessages() {
+	for _, event := range r.events {
+		if call := event.Call; call != nil && call.Operation == "send-data" {
+			// Each has its own sender, because a request without an answer can be overtaken.
+			m := &message{Data: &record.Data{Text: call.Text}, sender: &session{}, sendTime: call.StartTime, firstTime: never}
+			if r.messages[m.Text] = m; call.Status == 200 {
+				m.firstTime = event.Time
+			}
+		}
+	}
 	pending := map[*session][]*message{}
 	for _, event := range r.events {
 		s := r.sessions[event.Session]
@@ -72,7 +81,7 @@ func (c *checker) mayLoseData(start, end time.Duration) bool {
 	})
 }
 
-// checkDeliveries: a member gets the messages for it unchanged, once and in order, and none from before its join.
+// checkDeliveries: a member gets the messages for it unchanged, once and in order, and none from before its join or admission.
 func (r *room) checkDeliveries(s *session) {
 	var latestIndex uint64
 	var gapTimes []time.Duration
@@ -99,7 +108,7 @@ func (r *room) checkDeliveries(s *session) {
 		if r.expect(DataIntegrity, event.Time, isIntact, "%s got %+v", s, data); !isIntact {
 			continue
 		}
-		isAfterJoin := !m.IsReliable() || m.firstTime > s.startTime || r.mayLoseData(m.sendTime, event.Time)
+		isAfterJoin := !m.IsReliable() || m.firstTime > r.getAccessTime(s) || r.mayLoseData(m.sendTime, event.Time)
 		r.expect(DataIntegrity, event.Time, isAfterJoin, "%s got %.12q from before its join", s, m.Text)
 		if earlierTime, isRepeat := deliveryTimes[m]; m.sender != s {
 			followsGap := m.IsReliable() && len(gapTimes) > 0 && gapTimes[len(gapTimes)-1] > earlierTime
@@ -130,7 +139,7 @@ func (r *room) checkCompleteness(
 		}
 	}
 	for _, m := range r.messages {
-		if !m.IsReliable() || m.firstTime == never || m.sendTime < s.joinTime || m.sender == s || !m.isFor(s) {
+		if !m.IsReliable() || m.firstTime == never || m.sendTime < s.admissionTime || m.sender == s || !m.isFor(s) {
 			continue
 		}
 		if _, isDelivered := deliveryTimes[m]; isDelivered {

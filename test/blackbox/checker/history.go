@@ -22,6 +22,8 @@ type snapshot struct {
 	event   *record.Event
 	version uint64
 	members []record.Member
+	// state is nil for the events of an SDK.
+	state *record.RoomState
 	// isCurrent says that it must include everything from before requestTime.
 	isCurrent   bool
 	requestTime time.Duration
@@ -53,7 +55,7 @@ type history struct {
 func (r *room) buildHistories() []*history {
 	histories := []*history{{endTime: never}}
 	for _, event := range r.faults {
-		if event.Fault.Loss == record.LossSinceBackup || event.Fault.Loss == record.LossOfEverything {
+		if destroysCopies(event.Fault) {
 			histories[len(histories)-1].endTime = event.Fault.LossTime
 			histories = append(histories, &history{startTime: event.Fault.LossTime, endTime: never})
 		}
@@ -91,12 +93,18 @@ func (h *history) addEvent(event *record.Event) {
 			// Nothing copies an ended room anew, so its holders may all have ended before the loss. It must still be empty.
 			reply.RosterVersion = h.getKnownVersion(event.Time)
 		}
-		h.addSnapshot(event, reply.RosterVersion, reply.Members, true)
+		h.addSnapshot(event, reply.RosterVersion, reply.Members, &reply.RoomState, true)
 		h.addChanges(event, reply.Changes)
 	case message == nil:
+	case message.Joined != nil && isWaitingGuest(message.Joined):
+		h.addVersion(event.Time, message.Joined.RosterVersion)
 	case message.Joined != nil && message.Joined.Members != nil:
+		var state *record.RoomState
+		if event.Connection != 0 {
+			state = &message.Joined.RoomState
+		}
 		isFirst := h.sessions[event.Session].joinTime == event.Time
-		h.addSnapshot(event, message.Joined.RosterVersion, message.Joined.Members, isFirst)
+		h.addSnapshot(event, message.Joined.RosterVersion, message.Joined.Members, state, isFirst)
 	case message.Roster != nil:
 		h.addChanges(event, message.Roster.Changes)
 	case message.Ack != nil:
@@ -108,8 +116,8 @@ func (h *history) addEvent(event *record.Event) {
 	}
 }
 
-func (h *history) addSnapshot(event *record.Event, version uint64, members []record.Member, isCurrent bool) {
-	h.snapshots = append(h.snapshots, snapshot{event, version, members, isCurrent, h.getRequestTime(event)})
+func (h *history) addSnapshot(event *record.Event, version uint64, members []record.Member, state *record.RoomState, isCurrent bool) {
+	h.snapshots = append(h.snapshots, snapshot{event, version, members, state, isCurrent, h.getRequestTime(event)})
 	h.addVersion(event.Time, version)
 }
 

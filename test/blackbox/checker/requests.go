@@ -56,15 +56,15 @@ func (h *history) checkMute(request *record.Event, s *session) {
 		}
 	}
 	if isEnforced(request.Call) {
-		h.checkSilence(request, s, unmuteTime)
+		h.checkSilence(request.Call.Operation, request.Time, s, unmuteTime)
 	}
 }
 
-func (h *history) checkSilence(request *record.Event, s *session, unmuteTime time.Duration) {
+func (h *history) checkSilence(cause string, enforcementTime time.Duration, s *session, unmuteTime time.Duration) {
 	for _, event := range h.events {
 		if audio := event.Audio; audio != nil && audio.Speaker == s.memberID && audio.SendTime < unmuteTime {
-			h.expect(Enforcement, event.Time, audio.SendTime < request.Time, "%q hears %s %v after the %s was enforced",
-				event.Identity, s, audio.SendTime-request.Time, request.Call.Operation)
+			h.expect(Enforcement, event.Time, audio.SendTime < enforcementTime, "%q hears %s %v after %q was enforced",
+				event.Identity, s, audio.SendTime-enforcementTime, cause)
 		}
 	}
 }
@@ -105,7 +105,7 @@ func (h *history) checkRemoval(request *record.Event, s *session) {
 		}
 	}
 	if isEnforced(call) {
-		h.checkSilence(request, s, never)
+		h.checkSilence(call.Operation, request.Time, s, never)
 		for _, message := range h.messages {
 			if message.sender == s && message.sendTime > request.Time && message.sendTime < h.endTime {
 				h.expect(Enforcement, message.sendTime, message.firstTime > h.endTime || message.firstTime == never,

@@ -10,7 +10,17 @@ import (
 // maxWebhookDelay is how long the events of an ended room can wait for a node, and so be lost with the store.
 const maxWebhookDelay = 2 * time.Minute
 
-var changeKinds = map[string]string{"member-joined": "join", "member-updated": "update", "member-left": "leave"}
+var changeKinds = map[string]string{
+	"member-joined": "join", "member-updated": "update", "member-left": "leave", "room-updated": "update",
+}
+
+// getPostedChange omits the member of a change of the room's state, as its webhook does.
+func getPostedChange(change record.Change) record.Change {
+	if change.Room.Version != 0 {
+		change.Member = record.Member{}
+	}
+	return change
+}
 
 // checkWebhooks: each change is posted at least once, signed, and always with the same ID, which nothing else has.
 // Events may be lost with the store.
@@ -30,12 +40,13 @@ func (r *room) checkWebhooks(histories []*history) {
 			"%+v is not authentic, or conflicts with %+v or the ID %q", event.Webhook, bodies[id], ids[body])
 		change := record.Change{
 			Version: body.RosterVersion, Kind: changeKinds[body.Kind], Reason: body.Reason, Member: body.Member,
+			Room: body.RoomState,
 		}
 		isPosted[change] = true
 		var observed []record.Change
 		for _, h := range histories {
 			if known, isKnown := h.changes[body.RosterVersion]; isKnown && h.startTime < event.Time {
-				observed = append(observed, known.Change)
+				observed = append(observed, getPostedChange(known.Change))
 			}
 		}
 		// Nobody else may have seen a change just before a loss, or one of a room without clients.
@@ -49,8 +60,9 @@ func (r *room) checkWebhooks(histories []*history) {
 	for _, h := range histories {
 		for _, change := range h.changes {
 			mayBeLost := r.hasLossBetween(change.time, change.time+maxWebhookDelay)
-			r.expect(WebhookDelivery, change.time, isPosted[change.Change] || mayBeLost, "%+v was not posted", change.Change)
-			if !isPosted[change.Change] {
+			wasPosted := isPosted[getPostedChange(change.Change)]
+			r.expect(WebhookDelivery, change.time, wasPosted || mayBeLost, "%+v was not posted", change.Change)
+			if !wasPosted {
 				r.report.EventCounts["missing webhooks after "+r.getFaultName(change.time)]++
 			}
 		}

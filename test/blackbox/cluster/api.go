@@ -2,12 +2,15 @@ package cluster
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/curvato/steadycall/test/blackbox/record"
 )
 
 // HTTPClient uses no proxy, and no connection twice.
@@ -16,11 +19,11 @@ var HTTPClient = &http.Client{Timeout: 12 * time.Second, Transport: &http.Transp
 // GetSignallingAddress returns the address at which a gateway serves clients and the server API.
 func (p *Process) GetSignallingAddress() string { return p.IP + ":7880" }
 
-// SignAccessToken issues a token with every right.
+// SignAccessToken issues a token with every right, and for record.HostIdentity with that of a host.
 func (c *Cluster) SignAccessToken(room, identity string) string {
 	return c.signToken(jwt.MapClaims{
 		"aud": "steadycall:access", "sub": identity, "room": room,
-		"rights": map[string]bool{"publish": true, "subscribe": true, "data": true},
+		"rights": map[string]bool{"publish": true, "subscribe": true, "data": true, "host": identity == record.HostIdentity},
 	})
 }
 
@@ -38,11 +41,16 @@ func (c *Cluster) signToken(claims jwt.MapClaims) string {
 
 // CallAPI calls an operation of the server API, which may have a query. The status is 0 if there was no response.
 func (c *Cluster) CallAPI(gateway *Process, method, operation string) (status int, body []byte) {
-	return c.sendRequest(method, gateway.GetSignallingAddress()+"/v1/admin/"+operation)
+	return c.CallAPIWithBody(gateway, method, operation, "")
 }
 
-func (c *Cluster) sendRequest(method, address string) (status int, body []byte) {
-	request, err := http.NewRequest(method, "http://"+address, nil)
+// CallAPIWithBody is CallAPI with the request's body.
+func (c *Cluster) CallAPIWithBody(gateway *Process, method, operation, text string) (status int, body []byte) {
+	return c.sendRequest(method, gateway.GetSignallingAddress()+"/v1/admin/"+operation, text)
+}
+
+func (c *Cluster) sendRequest(method, address, text string) (status int, body []byte) {
+	request, err := http.NewRequest(method, "http://"+address, strings.NewReader(text))
 	if err != nil {
 		panic(err)
 	}
@@ -58,19 +66,28 @@ func (c *Cluster) sendRequest(method, address string) (status int, body []byte) 
 	return response.StatusCode, body
 }
 
-// findHolders returns the owner and the first standby of room. It substitutes other nodes for those that it lacks.
-func (c *Cluster) findHolders(room string) (owner, standby *Process) {
-	var rooms []struct{ Name, OwnerAddress, StandbyAddress string }
+// findHolders returns the owner and the first standby of the section of room that fraction selects, and describes that.
+// It substitutes other nodes for those that it lacks.
+func (c *Cluster) findHolders(room string, fraction float64) (owner, standby *Process, description string) {
+	type holders struct{ OwnerAddress, StandbyAddress string }
+	var rooms []struct {
+		holders
+		Name     string
+		Sections []holders
+	}
 	_, body := c.CallAPI(c.Gateways[0], http.MethodGet, "rooms")
 	_ = json.Unmarshal(body, &rooms) // An error leaves no room.
-	var ownerAddress, standbyAddress string
+	sections := []holders{{}}
 	for _, summary := range rooms {
 		if summary.Name == room {
-			ownerAddress, standbyAddress = summary.OwnerAddress, summary.StandbyAddress
+			sections = append([]holders{summary.holders}, summary.Sections...)
 		}
 	}
-	owner = findProcess(c.Nodes, ownerAddress)
-	return owner, findProcess(excludeProcesses(c.Nodes, owner), standbyAddress)
+	// Section 0 also writes the roster, and so gets over half of the faults.
+	index := max(0, int((2*fraction-1)*float64(len(sections))))
+	owner = findProcess(c.Nodes, sections[index].OwnerAddress)
+	standby = findProcess(excludeProcesses(c.Nodes, owner), sections[index].StandbyAddress)
+	return owner, standby, fmt.Sprintf("section %d of %d in %q", index, len(sections), room)
 }
 
 func findProcess(candidates []*Process, address string) *Process {

@@ -75,6 +75,16 @@ var faults = map[string]func(*injection){
 		i.destroyData(record.LossOfStore, i.Stores)
 		i.rollBackDisks(i.Stores...)
 	},
+	"roll-back-store-without-witness": func(i *injection) {
+		i.saveDisks(i.Stores...)
+		others := slices.Concat(i.Stores, i.Gateways)
+		i.destroyData(record.LossOfStore, others)
+		i.rollBackDisks(i.Stores...)
+		i.partitionDuring(func() {
+			i.startProcesses(others...)
+			time.Sleep(8 * time.Second)
+		}, "drop", i.Nodes, others)
+	},
 	"wipe-store-kill-owner": func(i *injection) {
 		i.destroyData(record.LossOfStore, i.Stores)
 		i.killProcesses(i.owner, i.drawProcess(i.Gateways))

@@ -29,8 +29,10 @@ var partitionCount atomic.Int64
 // InjectFault aims the named fault at the holders of room, and records it once the cluster is ready again.
 func (c *Cluster) InjectFault(name, room string, seed uint64) (record.Fault, error) {
 	i := &injection{Cluster: c, random: rand.New(rand.NewPCG(seed, 0))}
-	i.owner, i.standby = c.findHolders(room)
+	var target string
+	i.owner, i.standby, target = c.findHolders(room, rand.New(rand.NewPCG(seed, 1)).Float64())
 	i.fault = record.Fault{Name: name, StartTime: c.recorder.ReadClock()}
+	i.addStep("aim at %s", target)
 	faults[name](i)
 	c.startProcesses(c.listProcesses()...)
 	err := c.waitUntilReady()

@@ -96,7 +96,7 @@ func (c *Cluster) waitUntilProcessesAreReady(processes ...*Process) error {
 		var status int
 		var body []byte
 		if !WaitUntil(readinessTimeout, func() bool {
-			status, body = c.sendRequest(http.MethodGet, process.getMonitoringAddress()+"/readyz")
+			status, body = c.sendRequest(http.MethodGet, process.getMonitoringAddress()+"/readyz", "")
 			return status == http.StatusOK
 		}) {
 			return fmt.Errorf("%s is not ready after %v: status %d: %s", process, readinessTimeout, status, body)
@@ -125,7 +125,7 @@ func (c *Cluster) waitUntilReady() error {
 
 func (c *Cluster) findLeader() *Process {
 	for _, store := range c.Stores {
-		_, body := c.sendRequest(http.MethodGet, store.getMonitoringAddress()+"/metrics")
+		_, body := c.sendRequest(http.MethodGet, store.getMonitoringAddress()+"/metrics", "")
 		if strings.Contains(string(body), "\netcd_server_is_leader 1") {
 			return store
 		}

@@ -15,26 +15,36 @@ type Member struct {
 	ID         uint32     `json:"id"`
 	Identity   string     `json:"identity"`
 	Publishing Publishing `json:"publishing"`
+
+	IsHost         bool       `json:"host,omitempty"`
+	MissingRights  Rights     `json:"missingRights,omitzero"`
+	IsWaiting      bool       `json:"waiting,omitempty"`
+	BlockedSources Publishing `json:"blockedSources,omitzero"`
+	HandVersion    uint64     `json:"handVersion,omitempty"`
+	Attributes     Attributes `json:"attributes,omitzero"`
 }
 
 // Change is a roster change.
 type Change struct {
-	Version uint64 `json:"version"`
-	Kind    string `json:"kind"`
-	Reason  string `json:"reason,omitempty"`
-	Member  Member `json:"member"`
+	Version uint64    `json:"version"`
+	Kind    string    `json:"kind"`
+	Reason  string    `json:"reason,omitempty"`
+	Member  Member    `json:"member"`
+	Room    RoomState `json:"room,omitzero"`
 }
 
 // ClientMessage has exactly one field that is not nil.
 type ClientMessage struct {
-	Join    *Join     `json:"join,omitempty"`
-	Resume  *Resume   `json:"resume,omitempty"`
-	Update  *Update   `json:"update,omitempty"`
-	Data    *Data     `json:"data,omitempty"`
-	Sync    *Sync     `json:"sync,omitempty"`
-	Applied *Applied  `json:"applied,omitempty"`
-	Leave   *Leave    `json:"leave,omitempty"`
-	Ping    *struct{} `json:"ping,omitempty"`
+	Join     *Join     `json:"join,omitempty"`
+	Resume   *Resume   `json:"resume,omitempty"`
+	Update   *Update   `json:"update,omitempty"`
+	Data     *Data     `json:"data,omitempty"`
+	Sync     *Sync     `json:"sync,omitempty"`
+	Applied  *Applied  `json:"applied,omitempty"`
+	Leave    *Leave    `json:"leave,omitempty"`
+	Ping     *struct{} `json:"ping,omitempty"`
+	Command  *Command  `json:"command,omitempty"`
+	Reaction *Reaction `json:"reaction,omitempty"`
 }
 
 // Join asks for a roster entry.
@@ -97,25 +107,29 @@ type Leave struct {
 
 // ServerMessage has at most one field that is not nil.
 type ServerMessage struct {
-	Joined    *Joined    `json:"joined,omitempty"`
-	Roster    *Roster    `json:"roster,omitempty"`
-	Ack       *Ack       `json:"ack,omitempty"`
-	Data      *Data      `json:"data,omitempty"`
-	DataGap   *DataGap   `json:"dataGap,omitempty"`
-	Heartbeat *Heartbeat `json:"heartbeat,omitempty"`
-	Error     *Error     `json:"error,omitempty"`
+	Joined        *Joined        `json:"joined,omitempty"`
+	Roster        *Roster        `json:"roster,omitempty"`
+	Ack           *Ack           `json:"ack,omitempty"`
+	Data          *Data          `json:"data,omitempty"`
+	DataGap       *DataGap       `json:"dataGap,omitempty"`
+	Heartbeat     *Heartbeat     `json:"heartbeat,omitempty"`
+	Error         *Error         `json:"error,omitempty"`
+	CommandResult *CommandResult `json:"commandResult,omitempty"`
+	Speakers      *struct{}      `json:"speakers,omitempty"`
+	Reactions     *struct{}      `json:"reactions,omitempty"`
 }
 
 // Joined answers a join or resume.
 type Joined struct {
-	MemberID       uint32   `json:"memberId"`
-	ResumeToken    string   `json:"resumeToken,omitempty"`
-	Generation     string   `json:"generation,omitempty"`
-	RosterVersion  uint64   `json:"rosterVersion"`
-	Members        []Member `json:"members,omitempty"`
-	IsReset        bool     `json:"reset,omitempty"`
-	IsProvisional  bool     `json:"provisional,omitempty"`
-	IsConfirmation bool     `json:"confirmation,omitempty"`
+	MemberID       uint32    `json:"memberId"`
+	ResumeToken    string    `json:"resumeToken,omitempty"`
+	Generation     string    `json:"generation,omitempty"`
+	RosterVersion  uint64    `json:"rosterVersion"`
+	Members        []Member  `json:"members,omitempty"`
+	RoomState      RoomState `json:"roomState,omitzero"`
+	IsReset        bool      `json:"reset,omitempty"`
+	IsProvisional  bool      `json:"provisional,omitempty"`
+	IsConfirmation bool      `json:"confirmation,omitempty"`
 }
 
 // Roster carries roster changes.
@@ -149,23 +163,25 @@ type Error struct {
 	RetryAfterMs int    `json:"retryAfterMs,omitempty"`
 }
 
-// Reply has the fields of the server API's replies to "members", "mute", "remove" and "end".
+// Reply has the fields of the server API's replies about a room.
 type Reply struct {
-	Generation    string   `json:"generation,omitempty"`
-	RosterVersion uint64   `json:"rosterVersion,omitempty"`
-	Members       []Member `json:"members,omitempty"`
-	Changes       []Change `json:"changes,omitempty"`
-	IsEnforced    bool     `json:"enforced,omitempty"`
-	Pending       []string `json:"pending,omitempty"`
-	Message       string   `json:"message,omitempty"`
+	Generation    string    `json:"generation,omitempty"`
+	RosterVersion uint64    `json:"rosterVersion,omitempty"`
+	Members       []Member  `json:"members,omitempty"`
+	Changes       []Change  `json:"changes,omitempty"`
+	RoomState     RoomState `json:"roomState,omitzero"`
+	IsEnforced    bool      `json:"enforced,omitempty"`
+	Pending       []string  `json:"pending,omitempty"`
+	Message       string    `json:"message,omitempty"`
 }
 
 // WebhookBody is the JSON of a webhook.
 type WebhookBody struct {
-	Kind          string `json:"kind"`
-	Room          string `json:"room"`
-	Generation    string `json:"generation"`
-	RosterVersion uint64 `json:"rosterVersion"`
-	Reason        string `json:"reason,omitempty"`
-	Member        Member `json:"member"`
+	Kind          string    `json:"kind"`
+	Room          string    `json:"room"`
+	Generation    string    `json:"generation"`
+	RosterVersion uint64    `json:"rosterVersion"`
+	Reason        string    `json:"reason,omitempty"`
+	Member        Member    `json:"member"`
+	RoomState     RoomState `json:"roomState,omitzero"`
 }

@@ -51,6 +51,9 @@ type Call struct {
 	StartTime time.Duration `json:"startTime"`
 	Gateway   string        `json:"gateway"`
 	Operation string        `json:"operation"`
+	// Command has the parameters of an operation of docs/hosts.md, and Text the body of "send-data".
+	Command *Command `json:"command,omitempty"`
+	Text    string   `json:"text,omitempty"`
 	// Status is 0 if there was no response.
 	Status int   `json:"status"`
 	Reply  Reply `json:"reply"`
@@ -114,6 +117,12 @@ func (r *Recorder) ListEvents() []*Event {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return slices.Clone(r.events)
+}
+
+// FormatEvent returns the event's line in the record.
+func FormatEvent(event *Event) string {
+	text, _ := json.Marshal(event) // An Event has no value that JSON lacks.
+	return string(text)
 }
 
 // WriteEvents writes one line of JSON for each event.

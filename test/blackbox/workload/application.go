@@ -31,10 +31,21 @@ func (w *Workload) callAPI(operation, room, identity string) *record.Call {
 	if identity != "" {
 		query.Set("identity", identity)
 	}
-	gateway := drawItem(w.cluster.Gateways)
-	call := &record.Call{StartTime: w.recorder.ReadClock(), Gateway: gateway.Name, Operation: operation}
+	return w.recordCall(&record.Call{Operation: operation}, method, query)
+}
+
+// sendServerData does not repeat a request, since that may deliver it twice.
+func (w *Workload) sendServerData(room string) {
+	w.recordCall(&record.Call{Operation: "send-data", Text: w.createText()}, http.MethodPost, url.Values{"room": {room}})
+}
+
+// recordCall completes and returns call.
+func (w *Workload) recordCall(call *record.Call, method string, query url.Values) *record.Call {
+	gateway, room, identity := drawItem(w.cluster.Gateways), query.Get("room"), query.Get("identity")
+	call.StartTime, call.Gateway = w.recorder.ReadClock(), gateway.Name
 	var body []byte
-	if call.Status, body = w.cluster.CallAPI(gateway, method, operation+"?"+query.Encode()); call.Status != 0 {
+	call.Status, body = w.cluster.CallAPIWithBody(gateway, method, call.Operation+"?"+query.Encode(), call.Text)
+	if call.Status != 0 {
 		if err := json.Unmarshal(body, &call.Reply); err != nil {
 			w.recorder.AddEvent(record.Event{Room: room, Failure: fmt.Sprintf("invalid reply %.200q: %v", body, err)})
 		}

@@ -51,11 +51,14 @@ type clientState struct {
 	// acknowledgedVersion is the roster version that includes the update with acknowledgedSequence.
 	acknowledgedVersion uint64
 	// dataSequence is that of the last message. pendingData are the last ones, which have no echo.
-	dataSequence int
-	pendingData  []record.Data
+	dataSequence    int
+	pendingData     []record.Data
+	commandSequence int
+	// pendingCommand is nil unless the last command awaits its result.
+	pendingCommand *record.Command
 
-	isAttached, isConfirmed        bool
-	isOffline, isLeaving, hasEnded bool
+	isAttached, isConfirmed, isWaiting bool
+	isOffline, isLeaving, hasEnded     bool
 }
 
 // signallingClient is a client without media, written from docs/protocol.md.
@@ -158,7 +161,7 @@ func (c *signallingClient) waitForUpdate() bool {
 func (c *signallingClient) sendChat() {
 	c.runLocked(func(state *clientState) {
 		if drawChance(3) {
-			c.sendIfAttached(record.ClientMessage{Data: &record.Data{Text: c.createText(), Reliable: new(false)}})
+			c.sendUnreliable()
 		}
 		if len(state.pendingData) >= maxPendingCount {
 			return
@@ -171,6 +174,10 @@ func (c *signallingClient) sendChat() {
 		state.pendingData = append(state.pendingData, message)
 		c.sendData(message)
 	})
+}
+
+func (c *signallingClient) sendUnreliable() {
+	c.sendIfAttached(record.ClientMessage{Data: &record.Data{Text: c.createText(), Reliable: new(false)}})
 }
 
 func (c *signallingClient) sendData(message record.Data) {
@@ -268,6 +275,8 @@ func (c *signallingClient) handleMessage(message *record.ServerMessage) {
 				return pending.Sequence <= message.Data.Sequence
 			})
 		}
+	case message.CommandResult != nil:
+		c.handleCommandResult(message.CommandResult)
 	case message.DataGap != nil:
 		state.dataIndex = message.DataGap.Index
 	case message.Error != nil:
@@ -288,6 +297,7 @@ func (c *signallingClient) handleJoined(joined *record.Joined) {
 	if !joined.IsProvisional {
 		state.resumeToken = joined.ResumeToken
 		c.sendApplied(false)
+		c.sendPendingCommand()
 	}
 	if joined.IsConfirmation {
 		return
@@ -327,7 +337,7 @@ func (c *signallingClient) handleChanges(changes []record.Change) {
 
 func (c *signallingClient) applyEntry(member record.Member) {
 	if c.memberIDs[member.ID] = true; member.ID == c.state.memberID {
-		c.state.ownPublishing = member.Publishing
+		c.state.ownPublishing, c.state.isWaiting = member.Publishing, member.IsWaiting
 	}
 }
 

@@ -69,6 +69,9 @@ func Start(servers *cluster.Cluster, recorder *record.Recorder, scale int) (*Wor
 		}
 		w.startRoom(roomPlan{name: fmt.Sprint("often empty-", index), visitorCount: 1})
 		w.repeatUntilStop(func() { w.runMeeting(w.addRoom(fmt.Sprint("meeting-", w.serial.Add(1)))) })
+		for range 4 {
+			w.repeatUntilStop(func() { w.runHostedMeeting(w.addRoom(fmt.Sprint("hosted-", w.serial.Add(1)))) })
+		}
 		w.repeatUntilStop(func() {
 			w.runMeeting(w.addRoom(fmt.Sprint("recurring-", index)))
 			time.Sleep(drawDuration(8 * time.Second)) // An empty room is released after 5 s.
@@ -122,6 +125,11 @@ func (w *Workload) startRoom(plan roomPlan) {
 	w.repeatUntilStop(func() {
 		time.Sleep(drawDuration(4 * time.Second / time.Duration(1+plan.visitorCount)))
 		w.callAPI("members", plan.name, "")
+	})
+	w.repeatUntilStop(func() {
+		if w.sleepUnlessStopping(drawDuration(4 * time.Second)) {
+			w.sendServerData(plan.name)
+		}
 	})
 }
 
