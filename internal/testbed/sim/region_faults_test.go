@@ -45,3 +45,15 @@ func TestFarStandbysTakeOverALostRegion(t *testing.T) {
 	checkRange(t, "new sessions", float64(result.Failover.NewSessions), 0, 0)
 	checkRange(t, "longest audio gap, ms", *result.Failover.AudioGapMaxMillis, 1, 1500)
 }
+
+// The new owner's first keyframes precede the other regions' subscriptions.
+func TestVideoOfAnotherRegionResumesWithItsFirstKeyframe(t *testing.T) {
+	t.Parallel()
+	_, result := runHealthyScenario(t, `{seed: 8, duration: 14s,
+links: {good: {rtt: [20ms, 60ms], down: {rate: 4Mbps}, up: {rate: 2Mbps}}},
+cluster: {regions: {us: 2, eu: 2, in: 2}, zones: 2, region_rtt: {us-eu: 90ms, eu-in: 140ms, us-in: 200ms}},
+rooms: [{name: meeting, size: 9, links: good, regions: {us: 1, eu: 1, in: 1}, spanning: 100%, join: {over: 1s}}],
+faults: [{at: 8s, action: kill, target: "sfu:busiest", recover_after: 1s}]}`)
+	checkRange(t, "mean video stall", *result.VideoStall.Mean, 0, 0.015)
+	checkRange(t, "rejoins", float64(result.Failover.AllRejoins), 0, 0)
+}

@@ -11,9 +11,6 @@ const MAX_VIDEO_GAP_MS = 3000;
 
 test('a call between two regions keeps its sessions through the loss of each in turn', async (context) => {
   const cluster = await Cluster.start(context, '--regions', 'us,eu,in');
-  // The third region only keeps the store's majority.
-  for (const node of cluster.processes.filter(({ role, region }) => role === 'sfu' && region === 'in'))
-    cluster.failProcess(node, 'SIGTERM');
   const call = new Call(cluster);
   await call.addClient(await launchChromium(context), 'chromium', { region: 'us' });
   await call.addClient(await launchFirefox(context), 'firefox', { region: 'eu' });
@@ -37,12 +34,12 @@ test('a call between two regions keeps its sessions through the loss of each in 
     const lost = cluster.processes.filter((other) => other.region === region);
     const [faultTime] = lost.map((target) => cluster.failProcess(target, 'SIGSTOP'));
     try {
-      for (const client of call.clients) {
-        const { audioMs, videoSlotMs } = await client.measureGaps(faultTime, call.getRemoteTiles(client));
-        const summary = `without ${region}: ${client.identity}'s audio gap is ${audioMs} ms, video gap ${videoSlotMs} ms`;
-        context.diagnostic(summary);
-        assert.ok(audioMs <= MAX_AUDIO_GAP_MS && videoSlotMs <= MAX_VIDEO_GAP_MS, summary);
-      }
+      const client = call.clients[section];
+      const { audioMs, videoSlotMs } = await client.measureGaps(faultTime, call.getRemoteTiles(client));
+      const summary = `without ${region}: ${client.identity}'s audio gap is ${audioMs} ms, video gap ${videoSlotMs} ms`;
+      context.diagnostic(summary);
+      assert.ok(audioMs <= MAX_AUDIO_GAP_MS && videoSlotMs <= MAX_VIDEO_GAP_MS, summary);
+      await call.assertOthersShow(client, faultTime);
       await call.waitForMedia();
       await cluster.waitForSections(call.room, regions.length);
     } finally {

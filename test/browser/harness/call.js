@@ -117,6 +117,17 @@ export class Call {
     const [moved, faultTime] = [this.clients[index], this.cluster.failProcess(owners[index], signal)];
     const gaps = await moved.measureGaps(faultTime, this.getRemoteTiles(moved));
     assert.ok(gaps.audioMs <= MAX_AUDIO_GAP_MS && gaps.videoSlotMs <= MAX_VIDEO_GAP_MS, JSON.stringify(gaps));
+    await this.assertOthersShow(moved, faultTime);
+    await this.waitForMedia();
+    await this.assertUninterrupted();
+  }
+
+  /**
+   * Asserts promise 3's limit for the other clients' pictures of `moved`, whose section has failed at `faultTime`.
+   * @param {Client} moved
+   * @param {number} faultTime
+   */
+  async assertOthersShow(moved, faultTime) {
     const endTime = faultTime + MAX_VIDEO_GAP_MS + PAGE_DELAY_MS;
     for (const other of this.clients.filter((client) => client !== moved)) {
       const frameTimes = await waitUntil(`${other.identity} shows ${moved.identity}`, async () => {
@@ -126,8 +137,6 @@ export class Call {
       const videoMs = findLongestGap(frameTimes, faultTime, endTime);
       assert.ok(videoMs <= MAX_VIDEO_GAP_MS, `${other.identity}'s video gap is ${videoMs} ms`);
     }
-    await this.waitForMedia();
-    await this.assertUninterrupted();
   }
 
   /**
