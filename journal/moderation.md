@@ -24,7 +24,7 @@ A command for all first changes the room's state, and then brings each member up
 owner may finish one.
 
 `TestFaultsChangeNoOutcomeOfASchedule` compares random schedules with and without faults, and found one flaw. The SDKs took `unavailable` for a result and released the
-next command, which the first could then undo. They now repeat it. 100 seeds pass.
+next command, which the first could then undo. They now repeat it. 400 seeds pass.
 
 ## Rights
 
@@ -47,6 +47,7 @@ The released JavaScript SDK waited, was admitted, blocked, demoted and promoted 
 
 - Unreliable data messages as reactions (the earlier plan) would be a million deliveries for one round of applause among 1,000. Counts are two messages for each member.
 - A message of the server API has the sender 0 and a request ID, which a later owner looks for after the header's last index. If it lacks a payload there, it does not answer.
+- An end that revokes tokens is one removal with an empty identity.
 - An invitation is one identity. A link for many would let a removed guest return under another.
 
 ## Times

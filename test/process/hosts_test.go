@@ -126,3 +126,31 @@ func TestHostAdmitsAnInvitedGuestThroughTheGoSDK(t *testing.T) {
 		}
 	}
 }
+
+func TestOperatorRunsAMeetingFromTheCommandLine(t *testing.T) {
+	fixture := startCallFixture(t, nil)
+	ada := fixture.joinRoom("standup", "ada")
+	for _, line := range []string{
+		"lock standup", "block standup ada camera", "promote standup ada data,host", "raise-hand standup ada",
+		`set-attributes standup ada {"team":"sales"}`, "send-data standup hello --identity ada --topic chat",
+	} {
+		fixture.runAdmin(strings.Fields(line)...)
+	}
+	if table := fixture.runAdmin("members", "standup"); !strings.Contains(table, "camera-blocked,hand,host\nRoom: locked") {
+		t.Errorf("expected the states of ada and of the room, actual %q", table)
+	}
+	expectCommandFailure(t, `rights has "speak"`, fixture.getAdminArguments("demote", "standup", "ada", "speak")...)
+	token, err := fixture.Keyring.SignAccessToken(protocol.AccessClaims{Room: "standup", Identity: "bob"}, time.Now().Add(time.Hour))
+	requireNoError(t, err)
+	expectRefusal := func(expected protocol.ErrorCode) {
+		t.Helper()
+		_, err := client.Connect(t.Context(), client.Options{URLs: fixture.GatewayURLs, Token: token})
+		if refusal, _ := errors.AsType[*protocol.Error](err); refusal == nil || refusal.Code != expected {
+			t.Errorf("the join has the error %v, expected %s", err, expected)
+		}
+	}
+	expectRefusal(protocol.ErrorRoomLocked)
+	fixture.runAdmin("end", "standup", "--revoke")
+	expectLeave(t, ada, protocol.LeaveRoomEnded)
+	expectRefusal(protocol.ErrorInvalidToken)
+}

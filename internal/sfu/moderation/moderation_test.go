@@ -380,3 +380,13 @@ func TestSweepBudgetRefusesBeyondItsBurst(t *testing.T) {
 		checkEqual(t, "the refusal after its delay", nil, budget.CheckAvailable(now.Add(time.Duration(budget.CheckAvailable(now).RetryAfterMillis)*time.Millisecond)))
 	}
 }
+
+func TestWebhookReportsTheRoomStateAndNotItsCarrier(t *testing.T) {
+	t.Parallel()
+	m := startMeeting(t, 0, 0)
+	earlierCount := len(m.Events)
+	m.runHostCommands(command{Action: protocol.ActionLock})
+	checkEqual(t, "the number of events", earlierCount+1, len(m.Events))
+	event := m.Events[earlierCount]
+	checkEqual(t, "the event", "room-updated true <nil>", fmt.Sprint(event.Kind, " ", event.RoomState.IsLocked, " ", event.Member))
+}
