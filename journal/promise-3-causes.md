@@ -1,5 +1,61 @@
 # The common causes of late rejoins
 
+## Problem and method
+
+At ed375955, 12 of 47,001 plain schedules missed promise 3, against 6 in the release. Most reports named a sender who was rejoining, which turned out to be a symptom of four unrelated causes.
+Each seed was traced with the node's watermarks. A fix was judged on 16 to 60 variants of its seed, with each fault moved by up to 30 ms, since any change shifts the timing.
+Further findings came from about 250,000 seeds from 92000000, of which only those with three faults of nodes ran, and only until 7 s after the last.
+
+## Causes
+
+| Cause | Seeds | Fix | Variants that failed, before and after |
+|---|---|---|---|
+| Every holder is lost, and the store cannot be used | 83000182, 83010866, 83011665, 83012574, 33002072 | None; see below | |
+| A tile's pause was dated by its `slots` message, up to 0.8 s after the fault. The message that ended it was lost with a gateway. | 33006390, 83012151 | Both SDKs use the last picture before the pause | 9 of 32, 0 of 60 |
+| A rejoin's new session was dated by its handshake, although the client learns nothing after the offer | 83002550, 33005552 | It is dated by its offer. That replaced a special case. | 8 of 32, 0 of 60 |
+| One fault cost the end of an utterance, and a second the start of the next | 83000075, 81009090, 92036608 | `Watermarks.LostSpeech` | 79 of 180, 0 of 72 |
+| A new owner lost its input before it had forwarded a speaker, and then took that speech for silence | 92155296 | A microphone whose last packet was speech proves no silence. That held only for other workers. | 8 of 30, 2 with the row above alone, and 0 of 40 |
+| The simulated store watch retried up to 10 s after a partition | 81005059 | The model; see below | 0 of 24 after |
+
+**The store.** Without a copy, nothing but the store says who has been removed, so no node may open the room. Resume tokens and the clients' rosters can be older than a confirmed removal.
+The store waits for every member after its majority has stopped, since a disk may have been rolled back, and since [store-restarts.md](store-restarts.md) a restart of the whole cluster also waits for every node.
+The checker stops the rejoin's 5 s only while two processes have faults, and was left as it is. So these schedules stay misses, and the goal of none cannot be met without risking a wrong answer.
+
+**The watch. This makes the simulator more lenient.** The real client was cut off by a packet filter in its own network namespace, for 13 durations from 1.7 to 14 s. It had its snapshot 0.15 to 2.21 s after the repair, because gRPC
+ends a connection after 5 s without an acknowledgement, and a dial after 3 s. The model now waits at most 2.4 s. A node that has not read its own record also reports the store as unreachable, since two such nodes could take turns as the gateway's choice.
+
+**Lost speech** is a bound, not a proof. It covers about 500 ms of speech lost to the first fault, and a second fault within 5 s. It costs needless rejoins, so those receivers get a beacon at every tick.
+
+## Rejoins and gaps after one failure
+
+Each run has one room from the mix of `peak.yaml` up to 18 members, three nodes, and one fault at 7 s. Seeds 5001 to 5400 give 2,233 affected receivers. The third row was tuned on these seeds.
+
+| Build | Rejoined after a hang | Audio / video gap p99, ms | Rejoined after a crash | Audio / video gap p99, ms |
+|---|---|---|---|---|
+| Without lost speech | 12 | 516 / 857 | | |
+| Lost speech also delays a watermark that rests on speech | 22 | 511 / 856 | 7 | 374 / 652 |
+| Only one that rests on silence | 15 | 511 / 856 | | |
+
+So the goal of 0.5% is met after a crash and missed after a hang, and the goals for video are missed. Nine of the 15 heard no speech, and in the four that were traced, the room's slowest microphone was first heard 0.4 s or more after the takeover.
+
+On seeds 1 to 300, the 33 video gaps over 600 ms after a crash were all on weak links, and 24 on a downlink under 600 kbps. Mostly one tile's first frame, captured within 100 ms of the fault, arrived a round trip or more after the others.
+That suggests a lost first keyframe. No change was tried.
+
+## Rejoins without a fault
+
+In `global-peak.yaml` with ten rooms for 30 s, 10 of 958 members on good links rejoined. Each followed a move to another region while a join was being committed or connected: that member lost its session, and the listeners waited for its media.
+Such a move now waits for those joins, and none of the 958 rejoined. With a section in each region, none of 605 did on other seeds.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| Hold the video watermark while any listed tile is paused | An overloaded node pauses tiles one after another, and four of twelve clients rejoined |
+| Advance a new session's time from its offer as far as the node's proof | It missed a gateway's failure, which ends no proof |
+| Let lost speech start at the term's start | It missed 92155296, whose second fault came 0.2 s after the takeover |
+| Ask another node after a lookup's timeout | The nodes answered at once that they could not claim, so it changed nothing |
+| Follow a step of the beacon's clock | It had [failed before](bugs/suspended-owner-prolongs-rejoin.md) |
+
 ## The final search
 
-The seeds were fixed before the run: 100,000 plain schedules from 94000001, at commit b17c7dd6.
+The seeds were fixed before the run: 100,000 plain schedules from 94000001, at commit c0c74fe5. The first 5,000 had passed at b17c7dd6.
