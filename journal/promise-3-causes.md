@@ -4,7 +4,7 @@
 
 At ed375955, 12 of 47,001 plain schedules missed promise 3, against 6 in the release. Most reports named a sender who was rejoining, which turned out to be a symptom of four unrelated causes.
 Each seed was traced with the node's watermarks. A fix was judged on 16 to 60 variants of its seed, with each fault moved by up to 30 ms, since any change shifts the timing.
-Further findings came from about 250,000 seeds from 92000000, of which only those with three faults of nodes ran, and only until 7 s after the last.
+Further findings came from about 200,000 seeds from 92000000, of which only those with three faults of nodes ran, and only until 7 s after the last.
 
 ## Causes
 
@@ -38,7 +38,7 @@ Each run has one room from the mix of `peak.yaml` up to 18 members, three nodes,
 
 So the goal of 0.5% is met after a crash and missed after a hang, and the goals for video are missed. Nine of the 15 heard no speech, and in the four that were traced, the room's slowest microphone was first heard 0.4 s or more after the takeover.
 
-On seeds 1 to 300, the 33 video gaps over 600 ms after a crash were all on weak links, and 24 on a downlink under 600 kbps. Mostly one tile's first frame, captured within 100 ms of the fault, arrived a round trip or more after the others.
+On seeds 1 to 300, the 33 video gaps over 600 ms after a crash were all on weak links, and 22 on a downlink under 600 kbps. Mostly one tile's first frame, captured within 100 ms of the fault, arrived a round trip or more after the others.
 That suggests a lost first keyframe. No change was tried.
 
 ## Rejoins without a fault
