@@ -60,8 +60,9 @@ type PutSession struct {
 	Capabilities      profile.Capabilities
 	Publishing        protocol.Publishing
 	Subscription      protocol.Subscription
-	// OfferTime is that of forwarder.ParticipantConfig.
-	OfferTime eventloop.Time
+	// OfferTime and IsReplacement are those of forwarder.ParticipantConfig.
+	OfferTime     eventloop.Time
+	IsReplacement bool
 	// IsAnswerPartial means that Capabilities has only the DTLS role. The handshake runs, and media waits.
 	IsAnswerPartial bool
 	// RejoinCount rises with each rejoin that keeps the session.

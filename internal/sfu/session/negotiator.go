@@ -154,9 +154,7 @@ func (n *Negotiator) Start(minID uint64, standbyEpochs []profile.Epoch) {
 		HasBeacon: hasBeacon, HasFallback: hasBeacon && request.AcceptsFallback,
 	}
 	s := n.openSession()
-	if isReplacement {
-		s.replacementTime = s.startTime
-	}
+	s.isReplacement = isReplacement
 	s.startGeneration(standbyEpochs, false)
 	s.sendOffer()
 }
@@ -251,7 +249,7 @@ func (n *Negotiator) UpdateWorker() {
 		return
 	}
 	command := NewPutCommand(n.config.Room, n.state)
-	command.RejoinCount, command.OfferTime = n.current.rejoinCount, n.current.replacementTime
+	command.RejoinCount, command.OfferTime, command.IsReplacement = n.current.rejoinCount, n.current.startTime, n.current.isReplacement
 	if partial := n.current.partialAnswer; partial != nil {
 		generation := &command.ICE[len(command.ICE)-1]
 		generation.RemoteUsername, generation.RemotePassword = partial.Username, partial.Password

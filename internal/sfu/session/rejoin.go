@@ -50,7 +50,7 @@ func (n *Negotiator) HandleRejoin(request *protocol.Rejoin) Action {
 	}
 	// An ICE restart cannot improve a path that works in both directions. It would add to an overload, and a client that
 	// has just got a new session waits for those of the senders.
-	hasOtherCause := n.config.IsOverloaded() || now.Sub(s.replacementTime) < repeatPeriod
+	hasOtherCause := n.config.IsOverloaded() || s.isReplacement && now.Sub(s.startTime) < repeatPeriod
 	needsRestart := !isRepeat && (s.unreachableTime != 0 || s.isOffline || !hasOtherCause)
 	switch isAnswered := s.state.ICE.RemoteUsername != ""; {
 	case isAnswered && needsRestart, s.state.GenerationJump > 0:

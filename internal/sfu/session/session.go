@@ -33,8 +33,8 @@ type Session struct {
 	state *wire.SessionState
 	// startTime is when this node started or inherited the session.
 	startTime eventloop.Time
-	// replacementTime is startTime if the session replaces an earlier one of its client, and otherwise 0.
-	replacementTime eventloop.Time
+	// isReplacement means that this node has started the session in place of an earlier one of its client.
+	isReplacement bool
 	// clientAddress is that of the latest change of the path's state.
 	clientAddress netip.Addr
 	// pendingOffer is the offer that has been sent and not answered.
