@@ -14,7 +14,7 @@ import (
 // receiveBatchSize is how many datagrams share one reading of the clock.
 const receiveBatchSize = 64
 
-func sleepWithoutScheduler(duration time.Duration) { time.Sleep(duration) }
+func sleepWithoutScheduler(deadline eventloop.Time) { time.Sleep(deadline.Sub(eventloop.ReadClock())) }
 
 func pollWithoutBlocking(descriptors []unix.PollFd) { pollBlocking(descriptors, 0) }
 

@@ -53,7 +53,7 @@ func (t *thread) run(ctx context.Context, runners []*Runner, repack func()) {
 		case ctx.Err() != nil:
 		case isDense:
 			t.waiter.unregisterAll()
-			sleepWithoutScheduler(start.Add(tick).Sub(eventloop.ReadClock()))
+			sleepWithoutScheduler(start.Add(tick))
 		default:
 			t.waitForEvent()
 		}

@@ -9,17 +9,27 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // sleepWithoutScheduler costs one context switch. time.Sleep costs four or
 // five, because it also wakes the runtime's monitor and a spinning thread. The
 // runtime's preemption signal ends the sleep early, so garbage collection never waits for it.
-func sleepWithoutScheduler(duration time.Duration) {
-	if duration > 0 {
+func sleepWithoutScheduler(deadline eventloop.Time) {
+	restartTimeSlice()
+	if duration := deadline.Sub(eventloop.ReadClock()); duration > 0 {
 		timeout := unix.NsecToTimespec(int64(duration))
 		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timeout)), 0, 0)
 	}
 }
+
+// restartTimeSlice yields to the goroutines of this processor only, and wakes no thread, unlike runtime.Gosched.
+// Without it the runtime preempts a ticking goroutine every 10 ms, and often resumes it on a core with a cold cache.
+// The runtime exports the symbol for this use, and keeps its signature (go.dev/issue/67401).
+//
+//go:linkname restartTimeSlice runtime.goyield
+func restartTimeSlice()
 
 // pollWithoutBlocking fills in Revents, and reports whether any is set.
 func pollWithoutBlocking(descriptors []unix.PollFd) (isReadable bool) {
