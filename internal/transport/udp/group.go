@@ -11,8 +11,8 @@ const (
 	// packedLoad is the load up to which Runners are put on one thread, and
 	// splitLoad the load at which they are separated again. Higher values save
 	// wake-ups and lengthen each pass.
-	packedLoad = 0.45
-	splitLoad  = 0.65
+	packedLoad = 0.65
+	splitLoad  = 0.85
 	// repackInterval is how soon threads are merged after the load has fallen.
 	repackInterval = 2 * time.Second
 )

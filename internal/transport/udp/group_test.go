@@ -10,7 +10,7 @@ import (
 
 func TestPackRunnersUsesFewestThreads(t *testing.T) {
 	var runners []*Runner
-	for _, load := range []float64{0.1, 0.9, 0.2, 0.3, 0, 0.1} {
+	for _, load := range []float64{0.1, 0.9, 0.3, 0.4, 0, 0.2} {
 		runners = append(runners, &Runner{load: load})
 	}
 	expected := [][]*Runner{{runners[0], runners[2], runners[4], runners[5]}, {runners[1]}, {runners[3]}}
