@@ -82,7 +82,7 @@ func (d *downlink) flushBatch() {
 // chooseCuts gives a frame one more packet if its packets would otherwise be
 // too large for the smallest ones to be padded to. A packet costs far less than a datagram.
 func (d *downlink) chooseCuts() {
-	tiles, smallestSize := d.receiver.view.getQueuedTiles(), frames.MaxPayloadSize
+	tiles, smallestSize := d.receiver.view.pending, frames.MaxPayloadSize
 	for _, t := range tiles {
 		if f := t.getUnstartedFrame(); f != nil {
 			smallestSize = min(smallestSize, len(f.GetPayload(frames.CutFewest, 0)))

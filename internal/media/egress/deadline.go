@@ -49,8 +49,8 @@ func (d *downlink) chooseFallback(now eventloop.Time) (best *tile) {
 		return nil
 	}
 	bestRank := eventloop.Never
-	for _, t := range d.receiver.view.fallbacks {
-		if t.peekFrame(now) != nil || t.repairBytes > 0 && t.layer >= 0 {
+	for _, t := range d.receiver.view.pending {
+		if t.isFallback() && (t.peekFrame(now) != nil || t.repairBytes > 0 && t.layer >= 0) {
 			rank := d.rankFallback(now, t)
 			if rank < bestRank {
 				best, bestRank = t, rank
@@ -127,7 +127,7 @@ func (d *downlink) isSharpBaseFrameWaiting(now eventloop.Time) bool {
 	isWaiting := func(queued queuedFrame) bool {
 		return now.Sub(queued.queueTime) > maxBaseFrameWait && queued.GetFrame() != nil && queued.Frame.Temporal == 0
 	}
-	return slices.ContainsFunc(d.receiver.view.getQueuedTiles(), func(t *tile) bool { return !t.isFallback() && slices.ContainsFunc(t.queue, isWaiting) })
+	return slices.ContainsFunc(d.receiver.view.pending, func(t *tile) bool { return !t.isFallback() && slices.ContainsFunc(t.queue, isWaiting) })
 }
 
 // recordFallback notes that a packet of the frame of t that was captured at captureTime is about to leave.

@@ -116,7 +116,7 @@ func (d *downlink) collectParityFrames(now eventloop.Time) []parity.Frame {
 // A replay is exempt, since it uses only the bitrate that other packets leave.
 func (v *view) isScreenDelayed(now eventloop.Time) bool {
 	const maxScreenWait = 100 * time.Millisecond
-	return slices.ContainsFunc(v.getQueuedTiles(), func(t *tile) bool {
+	return slices.ContainsFunc(v.pending, func(t *tile) bool {
 		return len(t.queue) > 0 && !t.queue[0].isCached && now.Sub(t.queue[0].queueTime) > maxScreenWait && t.track.IsScreen()
 	})
 }

@@ -66,16 +66,14 @@ func prefetchSends(receivers []*Receiver, speaker *ingest.Microphone) {
 			prefetch.Slice(d.repair.video)
 			prefetch.Slice(r.view.slots)
 		}
-		if r.view.queuedBytes > 0 {
-			prefetch.Slice(r.view.streams)
-		}
+		prefetch.Slice(r.view.pending)
 		if speaker != nil {
 			r.audio.PrefetchFrame(1, speaker)
 		}
 	}
 	for _, r := range receivers {
 		r.output.Prefetch(1, false)
-		prefetchTiles(r.view.getCandidateTiles())
+		prefetchTiles(r.view.pending)
 		if speaker != nil {
 			r.audio.PrefetchFrame(2, speaker)
 		}
@@ -83,24 +81,13 @@ func prefetchSends(receivers []*Receiver, speaker *ingest.Microphone) {
 	for stage := range tileQueueStageCount {
 		for _, r := range receivers {
 			r.output.Prefetch(2+stage, false)
-			for _, t := range r.view.getQueuedTiles() {
+			for _, t := range r.view.pending {
 				if len(t.queue) > 0 && t.slot != nil {
 					t.prefetchQueue(stage)
 				}
 			}
 		}
 	}
-}
-
-// getCandidateTiles is getQueuedTiles, or an estimate of it, without reading a tile.
-func (v *view) getCandidateTiles() []*tile {
-	if v.queuedBytes == 0 {
-		return nil
-	}
-	if v.queuedBytes == v.latestQueuedSize {
-		return v.latestQueued[:]
-	}
-	return v.streams
 }
 
 const tileQueueStageCount = 3
@@ -110,6 +97,7 @@ func (t *tile) prefetchQueue(stage int) {
 	switch slot := t.slot; stage {
 	case 0:
 		prefetch.Object(&t.queue[0])
+		prefetch.Prefix(t.track, unsafe.Offsetof(t.track.RemoteDemand))
 		prefetch.Prefix(slot, unsafe.Sizeof(*slot)-unsafe.Sizeof(slot.TransportSequences))
 	case 1:
 		prefetch.Object(t.queue[0].Frame)

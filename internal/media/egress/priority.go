@@ -23,7 +23,7 @@ const (
 // chooseTile returns the tile whose packet is next, and its frame.
 func (d *downlink) chooseTile(now eventloop.Time) (best *tile, bestFrame *frames.Frame) {
 	bestRank := eventloop.Never
-	for _, t := range d.receiver.view.getQueuedTiles() {
+	for _, t := range d.receiver.view.pending {
 		if f := t.peekFrame(now); f != nil {
 			if rank := d.rankTile(now, t, f); rank < bestRank {
 				best, bestFrame, bestRank = t, f, rank

@@ -277,6 +277,7 @@ func (d *downlink) pruneRepairs(now eventloop.Time) {
 		}
 		if t := d.getTile(record); t.isFallback() && !request.isDuplicate {
 			t.repairBytes += len(f.GetPayload(record.Cut, int(record.PacketIndex))) + frames.PacketHeaderSize
+			t.markPending()
 		}
 		return false
 	})

@@ -48,6 +48,7 @@ func (d *downlink) sendPackets() {
 	for nextTime <= now {
 		nextTime = d.sendNextPacket(now)
 	}
+	d.receiver.view.prunePending()
 	nextTime = min(nextTime, d.getRepairDeadline(now), d.parity.getDeadline(now))
 	if nextTime != eventloop.Never {
 		nextTime = nextTime.RoundUp(pacerResolution)

@@ -59,6 +59,8 @@ type tile struct {
 	hasInheritedPicture bool
 	// hasDeliveredKeyframe means that feedback has acknowledged every packet of a keyframe.
 	hasDeliveredKeyframe bool
+	// isPending means that the tile is in view.pending.
+	isPending bool
 	// snapshotUrgency is the need of a paused tile for a keyframe.
 	snapshotUrgency keyframe.Urgency
 	backoff         backoff.Upgrade
@@ -348,7 +350,7 @@ func (t *tile) enqueueFrame(now eventloop.Time, f *frames.Frame) {
 	t.queue = append(t.queue, queuedFrame{Handle: f.GetHandle(), queueTime: now, size: len(f.Data), isBase: f.Temporal == 0})
 	t.queuedBytes += len(f.Data)
 	t.view.queuedBytes += len(f.Data)
-	t.view.latestQueued[0], t.view.latestQueuedSize = t, len(f.Data)
+	t.markPending()
 }
 
 func (t *tile) enqueueCachedFrame(now eventloop.Time, f *frames.Frame) {

@@ -27,11 +27,10 @@ const idleReportTime = 2500 * time.Millisecond
 type view struct {
 	receiver *Receiver
 	tiles    []*tile
-	// queuedBytes is the sum over tiles, and latestQueued the tile that last got a frame.
-	queuedBytes  int
-	latestQueued [1]*tile
-	// latestQueuedSize is the size of that frame.
-	latestQueuedSize int
+	// queuedBytes is the sum over the streams.
+	queuedBytes int
+	// pending includes every stream with a queue or with repairBytes. Reading the others would cost a cache miss each.
+	pending []*tile
 	// slots holds sharpSlots, and then the fallback slots.
 	slots, sharpSlots []*videoSlot
 	// fallbacks holds the fallback streams of the tiles, and streams both lists.
@@ -319,16 +318,18 @@ func (v *view) handlePictureLoss(ssrc uint32) {
 	t.track.RequestKeyframe(now, keyframe.Recovery)
 }
 
-// getQueuedTiles includes every tile with a queue. On a link with spare capacity
-// that is at most the latest one, and reading the others would cost a cache miss each.
-func (v *view) getQueuedTiles() []*tile {
-	if v.queuedBytes == 0 {
-		return nil
+func (t *tile) markPending() {
+	if !t.isPending {
+		t.isPending, t.view.pending = true, append(t.view.pending, t)
 	}
-	if v.queuedBytes == v.latestQueued[0].queuedBytes {
-		return v.latestQueued[:]
-	}
-	return v.streams
+}
+
+// prunePending must not run during an iteration over pending, in which frames can be dropped.
+func (v *view) prunePending() {
+	v.pending = slices.DeleteFunc(v.pending, func(t *tile) bool {
+		t.isPending = len(t.queue) > 0
+		return !t.isPending
+	})
 }
 
 func (v *view) appendSenderReports(compound []byte, now eventloop.Time) []byte {
