@@ -59,8 +59,7 @@ func prefetchSends(receivers []*Receiver, speaker *ingest.Microphone) {
 	for _, r := range receivers {
 		d := &r.downlink
 		r.output.Prefetch(0, false)
-		d.History.PrefetchNext(burstPacketCount)
-		prefetch.Ring(d.Packets[:], d.History.GetNextSequence(), burstPacketCount)
+		d.PrefetchRecords(burstPacketCount)
 		if !d.batch.isEnabled {
 			prefetch.Ring(d.Packets[:], d.History.GetNextSequence()-redundancySpan/2, redundancySpan/2)
 			prefetch.Slice(d.repair.video)
@@ -147,13 +146,13 @@ func (r *Receiver) PrefetchAllocation(stage int) {
 		prefetch.Slice(v.states)
 		prefetch.Slice(v.allocation.order)
 		prefetch.Slice(v.allocation.tiles)
-		prefetch.Object(r.room)
 	case 1:
 		prefetchTiles(v.tiles)
 	case 2:
 		for _, t := range v.tiles {
 			prefetch.Object(t.track)
 			prefetch.Prefix(t.slot, 1)
+			prefetch.Prefix(t.fallback, unsafe.Offsetof(t.sentIDs))
 		}
 	}
 }

@@ -2,6 +2,7 @@ package forwarder
 
 import (
 	"github.com/curvato/steadycall/internal/media/ingest"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/platform/prefetch"
 )
 
@@ -66,25 +67,34 @@ func (e *ExpectedPacket) prefetchStream() {
 	}
 }
 
-// prefetchTick prefetches what handleTick touches.
-func (p *Participant) prefetchTick() {
-	prefetch.Fields(p, &p.receiver)
-	p.receiver.PrefetchFeedback(0)
-	p.uplink.PrefetchTick(0, false)
-
-	tickCount := p.getClient().TickCount
-	isAllocating, isReporting := tickCount%2 == 1, p.uplink.IsFeedbackDue(p.engine.worker.Loop.Now(), tickCount+1)
-	p.receiver.GetLink().History.PrefetchNext(1)
-	for stage := range 3 {
-		p.uplink.PrefetchTick(stage+1, isReporting)
-		if isAllocating {
-			p.receiver.PrefetchAllocation(stage)
-		}
-		if isReporting {
-			p.output.Prefetch(stage, true)
+// prefetchTicks prefetches what handleTick touches.
+func prefetchTicks(group []*Participant, now eventloop.Time) {
+	for _, p := range group {
+		prefetch.Fields(p, &p.receiver)
+		p.receiver.PrefetchFeedback(0)
+		p.uplink.PrefetchTick(0, false)
+	}
+	for stage := range 4 {
+		for _, p := range group {
+			p.prefetchTick(stage, now)
 		}
 	}
+}
+
+func (p *Participant) prefetchTick(stage int, now eventloop.Time) {
+	tickCount := p.getClient().TickCount + 1
+	if stage == 0 {
+		prefetch.Object(p.room)
+		p.receiver.GetLink().PrefetchRecords(1)
+	}
+	// A tick that allocates the layers also sends a beacon.
+	if tickCount%beaconTicks == 0 {
+		p.receiver.PrefetchAllocation(stage)
+		p.output.Prefetch(stage, false)
+	}
+	isReporting := tickCount%beaconTicks == 0 || p.uplink.IsFeedbackDue(now, tickCount)
+	p.uplink.PrefetchTick(stage+1, isReporting)
 	if isReporting {
-		p.output.Prefetch(3, true)
+		p.output.Prefetch(stage, true)
 	}
 }

@@ -113,11 +113,15 @@ func (u *Uplink) PrefetchTick(stage int, isReporting bool) {
 			}
 		}
 	case 2:
-		prefetch.Slice(u.tracks[0].Cache.Recent)
+		for _, source := range u.tracks {
+			prefetch.Slice(source.Cache.Recent)
+		}
 	case 3:
-		expiring := u.tracks[0].Cache.Recent
-		for _, f := range expiring[:min(len(expiring), expiringFrameCount)] {
-			prefetch.Object(f)
+		for _, source := range u.tracks {
+			expiring := source.Cache.Recent
+			for _, f := range expiring[:min(len(expiring), expiringFrameCount)] {
+				prefetch.Object(f)
+			}
 		}
 	}
 }

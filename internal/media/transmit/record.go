@@ -3,6 +3,7 @@ package transmit
 import (
 	"github.com/curvato/steadycall/internal/media/frames"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/platform/prefetch"
 )
 
 // HistorySize is the number of a receiver's latest packets that can be repaired.
@@ -64,4 +65,10 @@ func (l *Link) FindOriginal(transportSequence uint16) (*Record, uint16) {
 		return l.FindPacket(record.Sequence), record.Sequence
 	}
 	return record, transportSequence
+}
+
+// PrefetchRecords loads the entries that the next packetCount packets write.
+func (l *Link) PrefetchRecords(packetCount int) {
+	l.History.PrefetchNext(packetCount)
+	prefetch.Ring(l.Packets[:], l.History.GetNextSequence(), int64(packetCount))
 }
