@@ -283,7 +283,7 @@ func (t *tile) getCoveredPlayoutDelay() time.Duration {
 // fallback keyframe. The link may have collapsed since the inherited estimate, and sharp keyframes would then fill
 // its queue ahead of the other tiles' fallback keyframes.
 func (t *tile) awaitsFirstFeedback(now eventloop.Time) bool {
-	if t.fallback == nil || t.fallback.target.Layer < 0 || t.packetIndex > 0 || now >= t.receiver.downlink.upgradeTime {
+	if now >= t.receiver.downlink.upgradeTime || t.fallback == nil || t.fallback.target.Layer < 0 || t.packetIndex > 0 {
 		return false
 	}
 	return slices.ContainsFunc(t.view.fallbacks, func(other *tile) bool { return other.layer >= 0 }) &&

@@ -5,6 +5,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/media/frames"
 	"github.com/curvato/steadycall/internal/media/ingest"
+	"github.com/curvato/steadycall/internal/media/transmit"
 	"github.com/curvato/steadycall/internal/platform/prefetch"
 )
 
@@ -15,6 +16,8 @@ const (
 	prefetchGroupSize = 16
 	// burstPacketCount is the packets that a receiver is typically sent at once.
 	burstPacketCount = 8
+	// reportedPacketCount is the packets that one feedback packet typically reports.
+	reportedPacketCount = 32
 )
 
 func prefetchTiles(tiles []*tile) {
@@ -66,6 +69,9 @@ func prefetchSends(receivers []*Receiver, speaker *ingest.Microphone) {
 			prefetch.Slice(r.view.slots)
 		}
 		prefetch.Slice(r.view.pending)
+		if r.view.queuedBytes > 0 {
+			prefetch.Prefix(r.room, unsafe.Offsetof(r.room.engine))
+		}
 		if speaker != nil {
 			r.audio.PrefetchFrame(1, speaker)
 		}
@@ -124,18 +130,29 @@ func (t *track) PrefetchOffer(stage, layer int) {
 	}
 }
 
-// PrefetchFeedback runs stage 0 or 1 for imminent transport feedback.
+// PrefetchFeedback runs one stage, of 0 to 2, for imminent transport feedback.
 func (r *Receiver) PrefetchFeedback(stage int) {
 	d := &r.downlink
-	if stage == 0 {
+	switch stage {
+	case 0:
 		r.prefetchSendState()
 		d.Estimator.PrefetchModel(0)
-		return
+	case 1:
+		d.Estimator.PrefetchModel(1)
+		d.History.PrefetchInFlight()
+		start := d.History.GetFlightStart()
+		prefetch.Ring(d.Packets[:], start, d.History.GetNextSequence()-start)
+		prefetch.Slice(r.view.slots)
+	case 2:
+		previous, start := -1, d.History.GetFlightStart()
+		for sequence := start; sequence < min(d.History.GetNextSequence(), start+reportedPacketCount); sequence++ {
+			if record := &d.Packets[uint64(sequence)%transmit.HistorySize]; record.Kind == transmit.KindVideo && int(record.Slot) != previous {
+				previous = int(record.Slot)
+				slot := r.view.slots[previous]
+				prefetch.Prefix(slot, unsafe.Offsetof(slot.Numbering))
+			}
+		}
 	}
-	d.Estimator.PrefetchModel(1)
-	d.History.PrefetchInFlight()
-	start := d.History.GetFlightStart()
-	prefetch.Ring(d.Packets[:], start, d.History.GetNextSequence()-start)
 }
 
 // PrefetchAllocation runs one stage, of 0 to 2, for an imminent allocation.

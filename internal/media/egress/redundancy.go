@@ -1,6 +1,8 @@
 package egress
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/media/frames"
@@ -32,8 +34,8 @@ const (
 
 // findRedundancy returns the recent packet whose duplicate is worth most.
 func (d *downlink) findRedundancy(now eventloop.Time, minAge time.Duration) (best uint16, bestFrame *frames.Frame) {
-	bestRank := 0
-	next := uint16(d.History.GetNextSequence())
+	var storage [redundancySpan]uint16
+	candidates, next := storage[:0], uint16(d.History.GetNextSequence())
 	for sent := next - 1; next-sent <= redundancySpan; sent-- {
 		record, sequence := d.FindOriginal(sent)
 		if record == nil || record.Kind != transmit.KindVideo || record.IsQueued || now.Sub(record.SendTime) < minAge {
@@ -42,13 +44,16 @@ func (d *downlink) findRedundancy(now eventloop.Time, minAge time.Duration) (bes
 		if record.CopyCount == 0 && now.Sub(record.SendTime) > redundancyAge {
 			break
 		}
-		// The frame is read only for a candidate, since that is a cache miss.
-		rank := d.rankRedundancy(record)
-		if bestFrame != nil && rank > bestRank {
-			continue
-		}
-		if f := d.getUsefulFrame(now, record); f != nil {
-			best, bestFrame, bestRank = sequence, f, rank
+		candidates = append(candidates, sequence)
+	}
+	// The oldest of equals wins. A frame is read only for a better rank, since that is a cache miss.
+	bestRank := math.MaxInt
+	for _, sequence := range slices.Backward(candidates) {
+		record := d.FindPacket(sequence)
+		if rank := d.rankRedundancy(record); rank < bestRank {
+			if f := d.getUsefulFrame(now, record); f != nil {
+				best, bestFrame, bestRank = sequence, f, rank
+			}
 		}
 	}
 	return best, bestFrame

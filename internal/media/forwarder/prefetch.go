@@ -59,7 +59,9 @@ func (e *ExpectedPacket) prefetchParticipant() {
 }
 
 func (e *ExpectedPacket) prefetchStream() {
-	if p := e.Participant; !e.IsRTCP {
+	if p := e.Participant; e.IsRTCP {
+		p.receiver.PrefetchFeedback(2)
+	} else {
 		var isAudio bool
 		if e.stream, isAudio = p.uplink.PrefetchStream(p.engine.worker.Loop.Now(), e.SSRC); isAudio {
 			prefetch.Object(p.room)
