@@ -1,6 +1,7 @@
 package ice
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -33,5 +34,36 @@ func TestConsentEndsThirtySecondsAfterLastResponse(t *testing.T) {
 	}
 	if actual := f.loop.Now().Sub(responseTime); actual != 30*time.Second {
 		t.Errorf("consent lasted %s, expected 30s", actual)
+	}
+}
+
+func TestRepeatedChecksOfAVanishedClientSlowDown(t *testing.T) {
+	for _, test := range []struct {
+		isOwner       bool
+		expectedCount int
+	}{{true, 26}, {false, 6}} {
+		f := newFixture(t, firstGeneration)
+		if test.isOwner {
+			f.agent.StartNominating()
+		}
+		f.sendRequest(firstAddress, firstGeneration)
+		f.loop.RunFor(time.Second)
+		f.isUnreachable[firstAddress] = true
+		countChecksInOneSecond := func() int {
+			f.checkCount = 0
+			for range 2 {
+				f.agent.CheckNow()
+				f.loop.RunFor(500*time.Millisecond - 1)
+			}
+			return f.checkCount
+		}
+		actual := []int{countChecksInOneSecond(), countChecksInOneSecond()}
+		countChecksInOneSecond()
+		actual = append(actual, countChecksInOneSecond())
+		f.agent.HandleMedia(firstAddress)
+		actual = append(actual, countChecksInOneSecond())
+		if expected := []int{50, 50, test.expectedCount, 50}; !slices.Equal(expected, actual) {
+			t.Errorf("isOwner=%t: checks in seconds 1, 2 and 4 of a silence, and after it: expected %v, actual %v", test.isOwner, expected, actual)
+		}
 	}
 }

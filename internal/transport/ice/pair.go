@@ -15,6 +15,12 @@ const (
 	urgentRetryInterval = 20 * time.Millisecond
 	urgentPeriod        = time.Second
 	retryInterval       = 250 * time.Millisecond
+	// A node whose clients have all vanished renews the urgent period without end. So once a client has been silent for
+	// urgentSilence, the owner retries within the 50 ms by which a standby's evidence must precede its own, and a
+	// standby much more slowly.
+	urgentSilence              = 2 * time.Second
+	silentOwnerRetryInterval   = 40 * time.Millisecond
+	silentStandbyRetryInterval = 200 * time.Millisecond
 	// slowRetryInterval applies once a check has been unanswered for silenceTimeout.
 	slowRetryInterval = time.Second
 	// failureTimeout is the silence, with a check pending, after which another
@@ -65,10 +71,14 @@ type check struct {
 	nextSendTime            eventloop.Time
 }
 
-func (c *check) getRetryInterval(now eventloop.Time) time.Duration {
-	switch {
-	case now < c.urgentUntil:
+func (p *pair) getRetryInterval(now eventloop.Time, isOwner bool) time.Duration {
+	switch c := &p.check; {
+	case now < c.urgentUntil && now.Sub(max(c.startTime, p.lastReceiveTime)) < urgentSilence:
 		return urgentRetryInterval
+	case now < c.urgentUntil && isOwner:
+		return silentOwnerRetryInterval
+	case now < c.urgentUntil:
+		return silentStandbyRetryInterval
 	case now.Sub(c.startTime) < silenceTimeout:
 		return retryInterval
 	default:

@@ -127,7 +127,7 @@ func (a *Agent) runCheck(p *pair, now eventloop.Time) eventloop.Time {
 		return a.runUnconfirmedCheck(p, now)
 	}
 	if now >= p.check.nextSendTime {
-		p.check.nextSendTime = now.Add(p.check.getRetryInterval(now))
+		p.check.nextSendTime = now.Add(p.getRetryInterval(now, a.isNominating))
 		a.sendCheck(p)
 	}
 	return p.check.nextSendTime
@@ -144,7 +144,7 @@ func (a *Agent) runUnconfirmedCheck(p *pair, now eventloop.Time) eventloop.Time 
 	}
 	if now >= p.check.nextSendTime {
 		p.checkBudget--
-		p.backoffInterval = min(max(p.check.getRetryInterval(now), unconfirmedBackoff*p.backoffInterval), silenceTimeout)
+		p.backoffInterval = min(max(p.getRetryInterval(now, a.isNominating), unconfirmedBackoff*p.backoffInterval), silenceTimeout)
 		p.check.nextSendTime = now.Add(p.backoffInterval)
 		a.sendCheck(p)
 	}
