@@ -36,6 +36,10 @@ test('the status page finds a person, acts on them, and explains their call afte
   await findText('#member-actions', 'Mute').click();
   await findText('#outcome', 'done').wait();
   await waitUntil('Zoë is muted', async () => (await zoe.getEvents('mutedByServer')).length > 0);
+  await findText('#member-actions', 'Make host').click();
+  await findText('#members', '(host)').wait();
+  await findText('#room-actions', 'Lock').click();
+  await findText('#room-actions', 'Unlock').wait();
   assert.equal(new URLSearchParams(new URL(page.url()).hash.slice(1)).get('identity'), markupIdentity);
   await zoe.page.evaluate(() => probe.room.disconnect());
   await findText('#calls', 'ended').wait();

@@ -3,7 +3,7 @@ package ingest
 import "github.com/curvato/steadycall/internal/media/profile"
 
 // screenAudioMediaIndex is the UplinkStream.MediaIndex of a screen's sound.
-// Its payload type identifies it, so no replica has its binding.
+// Its payload type identifies it, so no replica has its binding. See journal/screen-audio.md.
 const screenAudioMediaIndex = fallbackMediaIndex + 1
 
 func isAudioIndex(mediaIndex int) bool {

@@ -187,3 +187,13 @@ func TestRecordNamesTheOverloadedNode(t *testing.T) {
 		})
 	}
 }
+
+func TestRecordsOfARoomThatSpansNodesNameTheSameLink(t *testing.T) {
+	t.Parallel()
+	const outage = `{steps: [[0s, 10Mbps], [12s, 0kbps], [17s, 10Mbps]]}`
+	subject, others := diagnoseRoom(t, `{rtt: 40ms, down: `+outage+`, up: `+outage+`}`, "{sfu_nodes: 4, section_size: 1}", "[]", nil)
+	subject.expectCause(t, calls.CauseOutage, "was down for about")
+	for _, other := range others {
+		other.expectCause(t, calls.CauseSender, "the link, device or server of member")
+	}
+}

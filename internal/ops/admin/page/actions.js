@@ -13,21 +13,29 @@ export class Actions {
     this.#handleChange = handleChange;
   }
 
-  /** @param {string} room */
-  listRoomButtons(room) {
+  /** @param {string} room @param {boolean} isLocked */
+  listRoomButtons(room, isLocked) {
     return [
+      isLocked
+        ? this.#createButton('Unlock', `Let new members join ${room}`, 'unlock', { room })
+        : this.#createButton('Lock', `Keep new members out of ${room}`, 'lock', { room }),
       this.#createButton('Mute all', `Mute everyone in ${room}`, 'mute-all', { room, sources: 'microphone' }),
       this.#createButton('End for all', `End the meeting in ${room}`, 'end', { room }),
     ];
   }
 
-  /** @param {string} room @param {string} identity */
-  listMemberButtons(room, identity) {
+  /** @param {string} room @param {{identity: string, host?: boolean, waiting?: boolean}} member */
+  listMemberButtons(room, { identity, host, waiting }) {
     const labels = { microphone: 'Mute', camera: 'Stop camera', screen: 'Stop share' };
+    const hostRight = { room, identity, rights: 'host' };
     return [
+      ...(waiting ? [this.#createButton('Admit', `Let ${identity} in`, 'admit', { room, identity })] : []),
       ...Object.entries(labels).map(([sources, label]) =>
         this.#createButton(label, `Turn off the ${sources} of ${identity}`, 'mute', { room, identity, sources }),
       ),
+      host
+        ? this.#createButton('Demote', `Take the host right from ${identity}`, 'demote', hostRight)
+        : this.#createButton('Make host', `Make ${identity} a host`, 'promote', hostRight),
       this.#createButton('Remove', `Remove ${identity} from ${room} and revoke their tokens`, 'remove', {
         room,
         identity,

@@ -34,7 +34,7 @@ const INVALID_TOKEN_MESSAGE = 'This is not a valid admin token for this cluster.
  * @typedef {{name: string, address: string, zone: string, region?: string, up: boolean, full: boolean, registered: boolean, load: Load, coverage: Coverage | null}} ForwardingNode
  * @typedef {{memberCount: number, ownerAddress: string, standbyAddress: string, droppedAddresses?: string[]}} Section
  * @typedef {Section & {name: string, sections?: Section[]}} Room
- * @typedef {{id: number, identity: string, name?: string, publishing: Record<string, boolean>}} Member
+ * @typedef {{id: number, identity: string, name?: string, host?: boolean, waiting?: boolean, publishing: Record<string, boolean>}} Member
  * @typedef {{time: string, room: string, from: string, to: string, planned: boolean}} Takeover
  * @typedef {{memberId: number, source: string, paused?: string, requestedHeight: number, forwardedHeight: number}} Tile
  */
@@ -49,7 +49,7 @@ const replies = {
   /** @type {Reply<ForwardingNode[]>} */ nodes: {},
   /** @type {Reply<Room[]>} */ rooms: {},
   /** @type {Reply<Takeover[]>} */ takeovers: {},
-  /** @type {Reply<{members: Member[]}>} */ members: {},
+  /** @type {Reply<{members: Member[], roomState?: {locked?: boolean}}>} */ members: {},
   /** @type {Reply<any>} */ quality: {},
   /** @type {Reply<CallList>} */ calls: {},
 };
@@ -270,13 +270,16 @@ function renderSelection() {
   const quality = replies.quality.value;
   findElement('#members-section').hidden = !room;
   findElement('#members-title').textContent = `Members of ${room}`;
-  renderContent('#room-actions', members?.length ? actions.listRoomButtons(room) : []);
+  renderContent(
+    '#room-actions',
+    members?.length ? actions.listRoomButtons(room, Boolean(replies.members.value?.roomState?.locked)) : [],
+  );
   renderTable(
     '#members',
     ['Identity', 'Name', 'Publishing'],
     members?.map((member) => [
       createSelector(member.identity, room, member.identity),
-      member.name ?? '',
+      [member.name, member.host && '(host)', member.waiting && '(waiting)'].filter(Boolean).join(' '),
       Object.keys(member.publishing)
         .filter((source) => member.publishing[source])
         .join(', '),
@@ -284,7 +287,8 @@ function renderSelection() {
   );
   findElement('#quality-section').hidden = !identity;
   findElement('#quality-title').textContent = `Quality of ${identity}`;
-  renderContent('#member-actions', identity && quality !== null ? actions.listMemberButtons(room, identity) : []);
+  const selected = members?.find((member) => member.identity === identity);
+  renderContent('#member-actions', selected ? actions.listMemberButtons(room, selected) : []);
   /** @type {Content[]} */
   const findings = quality?.findings ?? [quality === null ? 'The member has left.' : createUnknown()];
   findElement('#findings').replaceChildren(...findings.map((finding) => createElement('li', finding)));
