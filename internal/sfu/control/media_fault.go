@@ -31,6 +31,7 @@ func (n *Node) checkMediaPath() {
 	for _, r := range n.rooms.ListValues() {
 		r.media.SurveyClients(r.handleClientSurvey)
 	}
+	n.mediaPath.SetConnectedCount(n.sumClientLosses().ClientCount)
 	n.comparePaths()
 	n.mediaPath.AdvanceFault(n.monitor.ListPeers())
 	if !n.mediaPath.IsOutOfService() {

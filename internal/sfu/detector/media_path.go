@@ -15,6 +15,9 @@ import (
 const (
 	// MinAffectedCount is the number of identities that a finding needs, so that one client cannot cause it.
 	MinAffectedCount = 2
+	// A finding from failed clients needs one more for each connectedPerFailedClient that have media. Some of a busy
+	// node's clients always fail by their own links, and the rooms of a false finding bring those to the next node.
+	connectedPerFailedClient = 16
 	// Loss counts for at least minFaultDuration, since a node without rooms may seem healthy. Without
 	// further evidence it ends after faultLifetime, and the node gets new rooms last for UnreliablePeriod.
 	minFaultDuration = 15 * time.Second
@@ -36,6 +39,7 @@ type MediaPath struct {
 	fault             mediaFault
 	comparison        pathComparison
 	sizeSuspicions    [forwarder.DirectionCount]sizeSuspicion
+	connectedCount    int
 	// handshakeTime is when a session last completed its handshake with this node.
 	handshakeTime eventloop.Time
 	// unreliableUntil is UnreliablePeriod after the end of the latest fault.
@@ -46,7 +50,7 @@ type MediaPath struct {
 type mediaFault struct {
 	// startTime is 0 while there is none.
 	startTime, expiryTime eventloop.Time
-	// isUnreachable means that clients fail to connect, and isSilent that none answers at all. Any acknowledgement
+	// isUnreachable means that most clients have no media, and isSilent that none answers at all. Any acknowledgement
 	// beyond acknowledgementCount then ends the fault.
 	isUnreachable, isSilent bool
 	acknowledgementCount    uint64
@@ -56,11 +60,16 @@ type mediaFault struct {
 	direction    forwarder.Direction
 	// isOutOfService means that enough peers have no fault for this node to give up its rooms.
 	isOutOfService bool
-	// failedClient is the latest that has reached only a standby, unless a new session has connected since.
-	failedClient struct {
-		room, identity string
-		time           eventloop.Time
-	}
+	failedClients  failedClients
+}
+
+// failedClients are those that have reached only a standby since a new session last connected.
+type failedClients struct {
+	identities      map[string]bool
+	firstRoom       string
+	hasSeveralRooms bool
+	// time is that of the latest.
+	time eventloop.Time
 }
 
 // NewMediaPath returns a MediaPath without findings. getRunningTime reads a clock that stops while the process is stalled.
@@ -123,17 +132,26 @@ func (p *MediaPath) endFault() {
 	p.fault, p.unreliableUntil = mediaFault{}, p.loop.Now().Add(UnreliablePeriod)
 }
 
-// RecordFailedClient reports a fault at the second client, of another room, that reaches only a standby.
+// SetConnectedCount takes the number of clients whose media this node exchanges.
+func (p *MediaPath) SetConnectedCount(count int) { p.connectedCount = count }
+
+// RecordFailedClient takes a client that reaches only a standby. It reports a fault once there are
+// enough of them, in several rooms, without a new session in between.
 func (p *MediaPath) RecordFailedClient(room, identity string) {
-	previous, now := &p.fault.failedClient, p.loop.Now()
-	if now.Sub(previous.time) < faultLifetime && previous.room != room && previous.identity != identity {
-		p.reportFault(true)
+	failed, now := &p.fault.failedClients, p.loop.Now()
+	if now.Sub(failed.time) >= faultLifetime || failed.identities == nil {
+		*failed = failedClients{identities: map[string]bool{}, firstRoom: room}
 	}
-	previous.room, previous.identity, previous.time = room, identity, now
+	failed.identities[identity], failed.hasSeveralRooms, failed.time = true, failed.hasSeveralRooms || room != failed.firstRoom, now
+	if count := len(failed.identities); failed.hasSeveralRooms && count >= MinAffectedCount+p.connectedCount/connectedPerFailedClient {
+		p.reportFault(count > p.connectedCount)
+	}
 }
 
 // RecordHandshake notes that a new session has connected.
-func (p *MediaPath) RecordHandshake() { p.fault.failedClient.time, p.handshakeTime = 0, p.loop.Now() }
+func (p *MediaPath) RecordHandshake() {
+	p.fault.failedClients, p.handshakeTime = failedClients{}, p.loop.Now()
+}
 
 // GetHandshakeTime returns the time of the latest RecordHandshake, or 0.
 func (p *MediaPath) GetHandshakeTime() eventloop.Time { return p.handshakeTime }
