@@ -10,3 +10,6 @@ The control plane, the detector and the regions are new since the runs of [scale
 3. When 140 nodes fall silent at once, do the 260 others take 25,000 participants without a cascade, and what does the region's return cost?
 
 The rehearsals have 20 nodes, to test the scripts, and 100, the smallest size at which the registry has several cells.
+
+After the run of 400, a new question: was the false media fault its only feedback loop? 180 nodes on 255 machines answer that, since
+the machines' network keeps every path open up to that size, and the generators can have 550 participants each instead of 950.
