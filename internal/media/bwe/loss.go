@@ -16,6 +16,9 @@ const (
 	overflowQueueDelay = 60 * time.Millisecond
 	minPolicedTime     = time.Second
 	maxPolicedTime     = 8 * time.Second
+	// maxSteadyPolicedTime applies to a policer whose rate stays the same. Each attempt to exceed that costs
+	// keyframes, and a longer time delays the use of a higher rate.
+	maxSteadyPolicedTime = 32 * time.Second
 	// minOutage without a delivery is an outage, which says nothing about loss or rate.
 	minOutage       = 200 * time.Millisecond
 	maxExcessWindow = time.Second
@@ -38,8 +41,10 @@ type lossModel struct {
 	// policedUntil ends the policedTime that follows it, in which the capacity is not raised.
 	policedUntil eventloop.Time
 	policedTime  time.Duration
-	trial        cutTrial
-	runsTrials   bool
+	// policedRate is the delivered rate at the last excess.
+	policedRate Bitrate
+	trial       cutTrial
+	runsTrials  bool
 	// heavyLoss is a loss share above maxBackgroundLoss that a trial has shown to be random, or 0.
 	heavyLoss float64
 
@@ -104,7 +109,14 @@ func (l *lossModel) pollExcess(now eventloop.Time, capacity Bitrate) (delivered 
 func (l *lossModel) updatePolicedTime(now eventloop.Time, delivered Bitrate) {
 	// A sender that follows a cut at once and loses packets without a probe has another cause of loss.
 	isContinuous := l.runsTrials && now < l.policedUntil
+	// The first loss after a probe measures the burst allowance too, so the rate may seem higher.
+	isSameRate := delivered > l.policedRate.Scale(0.75) && delivered < l.policedRate.Scale(1.4) && delivered >= starvedCapacity
+	l.policedRate = delivered
 	switch {
+	case isSameRate && l.policedTime >= maxPolicedTime && now.Sub(l.policedUntil) < 2*maxPolicedTime:
+		if now >= l.policedUntil {
+			l.policedTime = min(2*l.policedTime, maxSteadyPolicedTime)
+		}
 	case now.Sub(l.policedUntil) > maxPolicedTime/2:
 		l.policedTime = minPolicedTime
 	case l.runsTrials && delivered < starvedCapacity:

@@ -13,6 +13,10 @@ const (
 	minDuplicatedRTT = 80 * time.Millisecond
 	// A request for a duplicate should reach the sender duplicateMargin after the packet has left it.
 	duplicateMargin = 30 * time.Millisecond
+	// From minRepeatedRTT no repair is in time, so a request is repeated after requestRepeatDelay in case it is lost.
+	// A sender resends a packet at most once in a round trip.
+	minRepeatedRTT     = 180 * time.Millisecond
+	requestRepeatDelay = 20 * time.Millisecond
 	// Copies of speech cost about 45 kbps. From minDuplicatedSpeechEstimate they fit beside the lowest layer.
 	minDuplicatedSpeechEstimate = 450 * bwe.Kbps
 )
@@ -24,6 +28,8 @@ type baseFramePredictor struct {
 	// sequence is that of the latest base frame's last packet, and stride its distance from the previous one's.
 	sequence, stride  int64
 	requestedSequence int64
+	// repeatTime is when the request for requestedSequence is sent again.
+	repeatTime eventloop.Time
 }
 
 func (r *baseFramePredictor) addFrame(captureTime eventloop.Time, sequence int64) {
@@ -66,10 +72,16 @@ func (s *VideoStream) appendDuplicateNACK(compound []byte, now eventloop.Time) [
 	}
 	frameCount := int64((now.Sub(predictor.captureTime) + u.downlink.Estimator.GetMinRTT()/2 - duplicateMargin) / predictor.interval)
 	sequence := predictor.sequence + frameCount*predictor.stride
-	if frameCount < 1 || frameCount > maxFramesAhead || sequence == predictor.requestedSequence {
+	switch {
+	case frameCount < 1 || frameCount > maxFramesAhead:
+		return compound
+	case sequence != predictor.requestedSequence:
+		predictor.requestedSequence, predictor.repeatTime = sequence, now.Add(requestRepeatDelay)
+	case now >= predictor.repeatTime && u.downlink.Estimator.GetMinRTT() >= minRepeatedRTT:
+		predictor.repeatTime = eventloop.Never
+	default:
 		return compound
 	}
-	predictor.requestedSequence = sequence
 	return rtppacket.AppendNACK(compound, u.client.Config.Epoch.GetRTCPSSRC(), s.ssrc, []uint16{uint16(sequence)})
 }
 
