@@ -26,7 +26,11 @@ func (t *Track) IsKeyframeBefore(now eventloop.Time, clock *capture.Clock, layer
 	}
 	captureTime := clock.GetCaptureTime(timestamp)
 	if position.Clock != clock && (!position.Clock.HasReport || !clock.HasReport) {
-		captureTime = t.alignKeyframeTime(frames.Position{Clock: clock, Layer: layer, Timestamp: timestamp, CaptureTime: captureTime}, position)
+		aligned := t.alignKeyframeTime(frames.Position{Clock: clock, Layer: layer, Timestamp: timestamp, CaptureTime: captureTime}, position)
+		// A time that comes from arrivals is an upper bound, so a later one would pair the keyframe with another picture.
+		if clock.HasReport || aligned < captureTime {
+			captureTime = aligned
+		}
 	}
 	return position.GetCaptureTime().Sub(max(captureTime, now.Add(-maxKeyframeAge))) > frames.CaptureTolerance
 }
