@@ -67,3 +67,9 @@ An index would have to follow takeovers, so each node scans its members and its 
 | `go test ./internal/cluster/calls -bench Search`: one node's full history of 20,000 | 0.5 ms for one match, 6 ms if all match |
 
 At the target a node has about 900 members, fewer than the 2,000 here. The gateway's merge of 80 replies was not measured.
+
+## The time between two sessions
+
+In Chromium, an outage of 4 s first read as 1 s: the client had asked for a new session, and no worker samples a member that has none. The control loop now adds that time.
+Of two further runs, one read 4.1 s. The other read 1.0 s, and its browser also saw less than half as much stall; why its outage was shorter was not traced.
+On a good link with a second of sound in every three, Chromium and Firefox reported no stall and under 0.1% of lost audio.

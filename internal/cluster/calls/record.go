@@ -57,10 +57,13 @@ type Recorder struct {
 	// silentSample sums the samples since the client last answered, or is nil.
 	// They count once it returns, since a closed browser looks like an outage.
 	silentSample *quality.Sample
-	// inherited is the previous node's Servers until the first sample, or nil.
+	// inherited is the previous node's Servers or nil.
 	inherited *Servers
 	// failureTime is the previous node's last heartbeat until the client has a path to this node, or 0.
 	failureTime eventloop.Time
+	// sampleTime is that of the latest sample on this node, or 0, and sessionCount the record's at that time.
+	sampleTime   eventloop.Time
+	sessionCount int
 }
 
 // NewRecorder returns the Recorder of record, which the caller then passes to Start or Inherit.
@@ -103,9 +106,29 @@ func (r *Recorder) HandleNomination(now eventloop.Time) {
 	}
 }
 
-// AddSample takes a worker's sample. isSilent means that the client has stopped answering.
-func (r *Recorder) AddSample(sample *quality.Sample, isSilent bool) {
+// addSessionGap adds the time between the latest sample and the start of a new session's first one, which no worker has measured.
+func (r *Recorder) addSessionGap(now eventloop.Time, first *quality.Sample) {
+	gap := max(quality.ToMillis(now.Sub(r.sampleTime))-first.GetMeasuredTime(), 0)
+	tileTime, cause := gap*quality.Millis(r.record.TileCount), quality.CauseUnknown
+	if r.silentSample != nil {
+		first.OutageTime, cause = first.OutageTime+gap, quality.CauseDownlink
+	}
+	first.TransportTimes[first.GetMainTransport()] += gap
+	first.TileTime += tileTime
+	first.StalledTime += tileTime
+	first.CauseTimes[cause] += tileTime
+}
+
+// AddSample takes a worker's sample, which it may change. isSilent means that the client has stopped answering.
+func (r *Recorder) AddSample(now eventloop.Time, sample *quality.Sample, isSilent bool) {
 	record := r.record
+	if sample.GetMeasuredTime() == 0 {
+		return
+	}
+	if r.sampleTime != 0 && r.sessionCount != record.SessionCount {
+		r.addSessionGap(now, sample)
+	}
+	r.sampleTime, r.sessionCount = now, record.SessionCount
 	if r.failureTime != 0 {
 		// GapTime covers a client that has yet to find this node.
 		sample.OutageTime = 0
@@ -123,9 +146,8 @@ func (r *Recorder) AddSample(sample *quality.Sample, isSilent bool) {
 	}
 	record.Sample.AddSample(sample)
 	r.silentSample, record.SilentTime = nil, 0
-	if measuredTime := sample.GetMeasuredTime(); measuredTime > 0 {
-		record.TileCount = int((sample.TileTime - sample.PausedTime + measuredTime/2) / measuredTime)
-	}
+	measuredTime := sample.GetMeasuredTime()
+	record.TileCount = int((sample.TileTime - sample.PausedTime + measuredTime/2) / measuredTime)
 	if sample.SheddingTime+sample.CauseTimes[quality.CauseOverload] > 0 {
 		record.Servers.OverloadedNode = record.Servers.Node
 	}

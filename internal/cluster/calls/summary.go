@@ -2,7 +2,6 @@ package calls
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/media/quality"
@@ -136,8 +135,8 @@ func (c *Call) Summarize() *Summary {
 		TakeoverCount: servers.TakeoverCount, MoveCount: servers.MoveCount, FailoverGapMillis: int64(servers.GapTime),
 		Node: servers.Node, NodeRegion: servers.Region, Region: c.MemberRegion,
 	}
-	if times := totals.TransportTimes[:]; measuredTime > 0 {
-		summary.Transport = new(transportNames[slices.Index(times, slices.Max(times))])
+	if measuredTime > 0 {
+		summary.Transport = new(transportNames[totals.GetMainTransport()])
 		summary.OutageMillis = new(int64(totals.OutageTime))
 	}
 	if playback := record.Playback; playback != nil {

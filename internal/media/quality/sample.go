@@ -2,7 +2,10 @@
 // the tiles are sampled every TileInterval, and the links every LinkInterval. journal/call-records.md has its errors.
 package quality
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // The sampling intervals. A TileInterval above half of MaxFrameGap would miss short stalls.
 const (
@@ -78,6 +81,11 @@ func (s *Sample) GetMeasuredTime() (total Millis) {
 		total += duration
 	}
 	return total
+}
+
+// GetMainTransport returns the one with the longest time.
+func (s *Sample) GetMainTransport() Transport {
+	return Transport(slices.Index(s.TransportTimes[:], slices.Max(s.TransportTimes[:])))
 }
 
 // AddSample adds the sums of other.

@@ -29,7 +29,7 @@ func (m *Member) copyCall() *calls.Call {
 func (m *Member) AddSample(sample *quality.Sample, isSilent bool) {
 	record := &m.state.Call
 	previousID := record.Sample.Sender.MemberID
-	if m.recorder.AddSample(sample, isSilent); record.Sample.Sender.MemberID == previousID {
+	if m.recorder.AddSample(m.room.loop.Now(), sample, isSilent); record.Sample.Sender.MemberID == previousID {
 		return
 	}
 	record.SenderIdentity = ""
