@@ -39,3 +39,10 @@ func GetRTXPayloadType(payloadType uint8) uint8 { return payloadType + 1 }
 
 // GetOriginalPayloadType inverts GetRTXPayloadType.
 func GetOriginalPayloadType(rtxPayloadType uint8) uint8 { return rtxPayloadType - 1 }
+
+// IsRTXPayloadType reports whether payloadType carries retransmissions of video.
+func IsRTXPayloadType(payloadType uint8) bool {
+	original := GetOriginalPayloadType(payloadType)
+	_, isVideo := ParsePayloadType(original)
+	return isVideo || original == profile.PayloadTypeVideoRED
+}

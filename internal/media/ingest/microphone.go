@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/media/beacon"
+	"github.com/curvato/steadycall/internal/media/ingest/level"
 	"github.com/curvato/steadycall/internal/media/nack"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/media/red"
@@ -18,7 +19,7 @@ const (
 	AudioHistorySize = 32
 	// Audio levels are in -dBov. Anything up to audibleLevel is forwarded.
 	audibleLevel = 70
-	silentLevel  = 127
+	silentLevel  = level.Silent
 	// VoicePriority exceeds every loudness.
 	VoicePriority = silentLevel + 1
 	// HangoverTime keeps a source forwarded through the pauses within speech.
@@ -53,7 +54,7 @@ type Microphone struct {
 	// SpeechStart and SpeechTime bound the current or latest spell of speech.
 	SpeechStart eventloop.Time
 	SpeechTime  eventloop.Time
-	levels      levelRange
+	levels      level.Range
 	IsListed    bool
 	// IsSilent means that the latest packet had no speech. It is false before the first packet.
 	IsSilent bool
@@ -197,7 +198,7 @@ func (m *Microphone) updateLevel(now eventloop.Time, packet *rtppacket.Packet) {
 	if !packet.HasExtension(profile.ExtensionAudioLevel) {
 		level = profile.SpeechLevel
 	}
-	m.levels.addSample(now, level)
+	m.levels.AddSample(now, level)
 	m.IsSilent = level > profile.SpeechLevel || m.IsScreen
 	if !m.IsPublished || level > audibleLevel {
 		return
@@ -231,7 +232,7 @@ func (m *Microphone) IsActive(now eventloop.Time) bool {
 
 // GetPriority ranks a voice above steady noise, and otherwise goes by loudness.
 func (m *Microphone) GetPriority(now eventloop.Time) float64 {
-	if now.Sub(m.SpeechTime) <= HangoverTime && !m.levels.isSteady() {
+	if now.Sub(m.SpeechTime) <= HangoverTime && !m.levels.IsSteady() {
 		return VoicePriority + m.GetLoudness(now)
 	}
 	return m.GetLoudness(now)
@@ -247,7 +248,7 @@ func (m *Microphone) GetLoudness(now eventloop.Time) float64 {
 func (m *Microphone) GetMemberID() protocol.MemberID { return m.uplink.client.Config.MemberID }
 
 // IsSteady reports whether the recent levels vary too little to be a voice.
-func (m *Microphone) IsSteady() bool { return m.levels.isSteady() }
+func (m *Microphone) IsSteady() bool { return m.levels.IsSteady() }
 
 // HasMissingFrames reports whether a lost frame may still be repaired.
 func (m *Microphone) HasMissingFrames() bool { return m.missing.GetMissingCount() > 0 }

@@ -52,7 +52,7 @@ type Uplink struct {
 	// isMirror marks the copy of an uplink in another partition of its room.
 	isMirror   bool
 	relayDelay time.Duration
-	meter      uplinkMeter
+	meter      connection.UplinkMeter
 	steering   steering
 	Microphone Microphone
 	// ScreenAudio is nil until its first packet.
@@ -165,7 +165,7 @@ func (u *Uplink) HandlePacket(data []byte) (isBound bool) {
 	if packet.HasExtension(profile.ExtensionAbsoluteSendTime) {
 		u.recordSendTime(now, packet.AbsoluteSendTime)
 	}
-	u.meter.addPacket(&packet.Header, len(data)+client.Config.PacketOverhead, now.Sub(u.engine.Loop.GetArrivalTime()))
+	u.meter.AddPacket(&packet.Header, len(data)+client.Config.PacketOverhead, now.Sub(u.engine.Loop.GetArrivalTime()) > overflowDelay)
 	client.SizeLimits.Uplink.RecordDeliveredSize(now, len(data))
 	bound := u.findBinding(packet.SSRC)
 	if bound == nil {
@@ -244,7 +244,7 @@ func (u *Uplink) learnBinding(header *rtppacket.Header) *binding {
 		} else if stream.MediaIndex != profile.CameraIndex && stream.MediaIndex != profile.ScreenIndex {
 			return nil
 		}
-		stream.IsRTX = isRTXPayloadType(header.PayloadType)
+		stream.IsRTX = videocodec.IsRTXPayloadType(header.PayloadType)
 		if header.HasExtension(profile.ExtensionRepairedRID) {
 			stream.Layer = int(header.RepairedRID)
 		} else if header.HasExtension(profile.ExtensionRID) {
@@ -325,13 +325,6 @@ func (u *Uplink) HandleTick(now eventloop.Time) {
 		u.encodings.updateDemand(now)
 	}
 	u.PollKeyframeRequest(now)
-}
-
-// isRTXPayloadType reports whether payloadType carries retransmissions of video.
-func isRTXPayloadType(payloadType uint8) bool {
-	original := videocodec.GetOriginalPayloadType(payloadType)
-	_, isVideo := videocodec.ParsePayloadType(original)
-	return isVideo || original == profile.PayloadTypeVideoRED
 }
 
 func (c *encodingControl) lacksNeededCameraLayer(now eventloop.Time) bool {

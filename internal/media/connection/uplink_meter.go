@@ -1,22 +1,19 @@
-package ingest
+package connection
 
 import (
-	"time"
-
-	"github.com/curvato/steadycall/internal/media/connection"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/media/rtppacket"
 )
 
-// uplinkMeter finds the uplink's losses in the gaps of sequence numbers.
-type uplinkMeter struct {
-	connection.Meter
+// UplinkMeter finds the uplink's losses in the gaps of sequence numbers.
+type UplinkMeter struct {
+	Meter
 	// Firefox's audio has no transport sequence numbers, so its RTP sequence numbers count instead.
 	transportSequences, audioSequences rtppacket.Unwrapper
 }
 
-// addPacket counts a packet of size bytes that has waited inputDelay in the node's socket.
-func (m *uplinkMeter) addPacket(header *rtppacket.Header, size int, inputDelay time.Duration) {
+// AddPacket counts a packet of size bytes. isOverflowing means that it has waited in a full socket of the node.
+func (m *UplinkMeter) AddPacket(header *rtppacket.Header, size int, isOverflowing bool) {
 	sequences, sequence := &m.transportSequences, header.TransportSequence
 	if !header.HasExtension(profile.ExtensionTransportSequence) {
 		if header.PayloadType != profile.PayloadTypeOpus && header.PayloadType != profile.PayloadTypeAudioRED {
@@ -27,7 +24,7 @@ func (m *uplinkMeter) addPacket(header *rtppacket.Header, size int, inputDelay t
 	highest := sequences.GetHighest()
 	sentCount := max(sequences.UnwrapSequence(sequence)-highest, 0)
 	// A gap behind a full socket is the node's own loss.
-	if highest == 0 || inputDelay > overflowDelay {
+	if highest == 0 || isOverflowing {
 		sentCount = min(sentCount, 1)
 	}
 	m.AddArrival(int(sentCount), size)
