@@ -167,8 +167,8 @@ func (d *downlink) getVideoBudget(now eventloop.Time, share float64, reserved bw
 	budget.FrameRate = budget.Current + d.Estimate.Scale(frameRateShare)
 	// The number of tiles ignores how many people speak, which changes too often.
 	budget.Keep = d.Estimate.Scale(share*keepMargin) - audio.StreamBitrate - controlBitrate
-	budget.SpeakerKeep = d.Estimate.Scale(share) - audio.StreamBitrate - audio.RedundancyBitrate - controlBitrate
-	budget.Downgrade = budget.SpeakerKeep + d.Estimate.Scale(downgradeShare)
+	budget.SharpKeep = d.Estimate.Scale(share) - audio.StreamBitrate - audio.RedundancyBitrate - controlBitrate
+	budget.Downgrade = budget.SharpKeep + d.Estimate.Scale(downgradeShare)
 	budget.FallbackKeep = d.Estimate.Scale(share*fallbackKeepMargin) - audio.StreamBitrate - controlBitrate
 	if now >= d.Estimator.GetDrainTime().Add(resumeDelay) {
 		budget.FallbackResume = budget.FallbackKeep.Scale(fallbackResumeMargin)
