@@ -12,6 +12,8 @@ const (
 	// temporalBias delays each temporal layer behind the one below, and resumeBias a paused tile behind the playing ones.
 	temporalBias = 150 * time.Millisecond
 	resumeBias   = 200 * time.Millisecond
+	// speakerCredit sends the speaker's covered stream ahead of the others, but behind the frames that a picture depends on.
+	speakerCredit = 200 * time.Millisecond
 	// lingerBias delays a tile that is being paused behind those that remain.
 	lingerBias = 100 * time.Millisecond
 	// maxAgeCredit bounds the priority that age earns. Beyond it frames are late anyway,
@@ -61,6 +63,9 @@ func (d *downlink) rankTile(now eventloop.Time, t *tile, head *frames.Frame) eve
 		delay := d.Estimate.GetDuration(byteCount) + time.Duration(urgent.Temporal)*temporalBias
 		if t.isCovered() {
 			delay += coveredBias
+			if t.isSpeaker() {
+				delay -= speakerCredit
+			}
 		}
 		if t.target.Layer < 0 {
 			delay += lingerBias
