@@ -31,6 +31,11 @@ const (
 	coveredBias = 300 * time.Millisecond
 	// maxCoveredDelay bounds transit and playout delay together, since the fallback stream hides later repairs.
 	maxCoveredDelay = 320 * time.Millisecond
+	// A covered frame is hidden if it leaves over maxShownLateness too late. Less gives more time at the fallback.
+	maxShownLateness = 30 * time.Millisecond
+	// A covered stream, unless it is the speaker's, stops once a base frame has been queued for maxCoveredQueueTime.
+	// The tile shows its fallback by then, and the backlog would make the other sharp streams late too.
+	maxCoveredQueueTime = 350 * time.Millisecond
 	// The fallback streams may take fallbackKeepMargin of the budget. One resumes within fallbackResumeMargin of that.
 	fallbackKeepMargin   = 0.82
 	fallbackResumeMargin = 0.72
@@ -237,13 +242,19 @@ func (t *tile) labelTimestamp(now eventloop.Time, f *frames.Frame, timestamp int
 		labelled = parity.LabelTimestamp(timestamp, earliest, getFrameKind(f), slot.Numbering.Tl0Index)
 	}
 	isMisordered := labelled > f.Timestamp+slot.Timeline.Offset+maxLabelError || f.CaptureTime < sharp.startTime
-	if queued.isHidden || isMisordered && t.isMerged(now) {
+	if queued.isHidden || t.isSuperseded(now, f) || isMisordered && t.isMerged(now) {
 		labelled |= profile.HiddenTimestampBit
 		if sharp.fallback != nil {
 			sharp.extendCover(now)
 		}
 	}
 	return labelled
+}
+
+// isSuperseded reports whether f, a sharp frame, will be late although a later fallback frame is on time.
+// Showing it would keep the tile behind its fallback stream for as long as the backlog lasts.
+func (t *tile) isSuperseded(now eventloop.Time, f *frames.Frame) bool {
+	return t.isCovered() && t.fallback.timelyCaptureTime > f.CaptureTime && t.receiver.downlink.GetSlack(now, f.CaptureTime) < -maxShownLateness
 }
 
 // maxLabelError, in RTP ticks, bounds the change of a timestamp by parity.LabelTimestamp.

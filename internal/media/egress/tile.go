@@ -394,6 +394,9 @@ func (t *tile) isOverdue(now eventloop.Time, f *frames.Frame) bool {
 	if f.Temporal == 0 {
 		startTime = max(startTime, t.keyframeWaitTime)
 	}
+	if now.Sub(startTime) > maxCoveredQueueTime && t.isCovered() && !t.isSpeaker() {
+		return true
+	}
 	excess := now.Sub(startTime) - maxQueueTimes[f.Temporal]
 	// An idle screen has no later frame to send instead.
 	return excess > 0 && (!t.track.IsScreen() || excess > 600*time.Millisecond && !t.track.IsIdleScreen(now))
