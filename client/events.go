@@ -30,6 +30,9 @@ type (
 	// RoomStateChanged carries the lock, the waiting room's switch, the blocked sources and the room's attributes.
 	// Fields: State protocol.RoomState.
 	RoomStateChanged = sdk.RoomStateChanged
+	// AudienceChanged carries the counts of the audience, whose members are in no roster but their own.
+	// Fields: Audience protocol.Audience.
+	AudienceChanged = sdk.AudienceChanged
 	// RightsChanged reports a promotion, demotion or admission of the Room's own member.
 	// Fields: Rights protocol.Rights.
 	RightsChanged = sdk.RightsChanged

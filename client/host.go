@@ -58,6 +58,21 @@ func (r *Room) CreateInvitation(ctx context.Context) (token string, err error) {
 	return result.Token, err
 }
 
+// ListAudience returns the page of the audience that query selects. It needs the host right.
+func (r *Room) ListAudience(ctx context.Context, query protocol.AudienceQuery) (page protocol.AudiencePage, err error) {
+	result, err := r.awaitCommand(ctx, protocol.Command{Action: protocol.ActionListAudience, Query: query})
+	if result.Audience != nil {
+		page = *result.Audience
+	}
+	return page, err
+}
+
+// GetAudience returns the latest AudienceChanged, or the zero value after the Room has ended.
+func (r *Room) GetAudience() (audience protocol.Audience) {
+	_ = r.runOnLoop(func() error { audience = r.core.GetAudience(); return nil })
+	return audience
+}
+
 // SendReaction sends every member a reaction of kind, such as an emoji, at most once. It needs the data right.
 func (r *Room) SendReaction(kind string) error {
 	return r.runOnLoop(func() error { return r.core.SendReaction(kind) })

@@ -35,6 +35,8 @@ const (
 	ActionEnd CommandAction = "end"
 	// ActionInvite returns an access token for a new identity, with the sender's rights except IsHost.
 	ActionInvite CommandAction = "invite"
+	// ActionListAudience returns the page of the audience that Command.Query selects.
+	ActionListAudience CommandAction = "list-audience"
 
 	// ActionBlock is a mute that the member cannot undo until ActionUnblock.
 	ActionBlock   CommandAction = "block"
@@ -80,6 +82,7 @@ var actionSpecs = map[CommandAction]ActionSpec{
 	ActionRemove:             {TakesIdentity: true},
 	ActionEnd:                {},
 	ActionInvite:             {},
+	ActionListAudience:       {},
 	ActionBlock:              {SetsState: true, TakesIdentity: true, TakesSources: true},
 	ActionUnblock:            {SetsState: true, TakesIdentity: true, TakesSources: true},
 	ActionBlockAll:           {SetsState: true, TakesSources: true},
@@ -117,7 +120,8 @@ type Command struct {
 	Rights     Rights     `json:"rights,omitzero"`
 	Attributes Attributes `json:"attributes,omitzero"`
 	// RevokesTokens makes ActionEnd refuse every token that has been issued for the room.
-	RevokesTokens bool `json:"revoke,omitempty"`
+	RevokesTokens bool          `json:"revoke,omitempty"`
+	Query         AudienceQuery `json:"query,omitzero"`
 }
 
 // CommandResult answers the Command with Sequence. Without an Error, the command is stored.
@@ -126,6 +130,8 @@ type CommandResult struct {
 	Enforcement
 	// Token answers ActionInvite.
 	Token string `json:"token,omitempty"`
+	// Audience answers ActionListAudience.
+	Audience *AudiencePage `json:"audience,omitempty"`
 	// Error with ErrorUnavailable means that the command may still take effect.
 	Error *Error `json:"error,omitempty"`
 }
@@ -168,6 +174,8 @@ func (c *Command) Validate() *Error {
 		c.checkParameter("rights", c.Rights.HasAny(), spec.TakesRights),
 		c.checkParameter("attributes", c.Attributes != "", spec.MaxAttributeBytes > 0),
 		c.checkParameter("revoke", c.RevokesTokens, c.RevokesTokens && c.Action == ActionEnd),
+		c.checkParameter("query", c.Query != AudienceQuery{}, c.Query != AudienceQuery{} && c.Action == ActionListAudience),
+		c.Query.validate(),
 		c.checkAttributes(spec.MaxAttributeBytes))
 }
 

@@ -16,6 +16,15 @@ func (m ClientMessage) Encode() []byte { return encodeMessage(&m) }
 // EncodeMembers returns a roster for Joined.EncodeWithMembers, so that any number of messages can share it.
 func EncodeMembers(members []Member) []byte { return encodeMessage(members) }
 
+// AppendMember returns a copy of members, which is from EncodeMembers, with member as its last element.
+func AppendMember(members []byte, member *Member) []byte {
+	separator := []byte(",")
+	if len(members) == len("[]") {
+		separator = nil
+	}
+	return slices.Concat(members[:len(members)-1], separator, encodeMessage(member), []byte("]"))
+}
+
 // EncodeWithMembers returns the text of the WebSocket message. members replaces j.Members, unless it is nil.
 func (j Joined) EncodeWithMembers(members []byte) []byte {
 	if members == nil {

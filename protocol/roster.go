@@ -68,6 +68,8 @@ type Member struct {
 	MissingRights Rights `json:"missingRights,omitzero"`
 	// IsWaiting means that the member is in the waiting room. Its rights apply from its admission.
 	IsWaiting bool `json:"waiting,omitempty"`
+	// IsAudience means that no other client has the entry. The server API and webhooks do.
+	IsAudience bool `json:"audience,omitempty"`
 	// BlockedSources are those that the member cannot turn on.
 	BlockedSources Publishing `json:"blockedSources,omitzero"`
 	// HandVersion is the roster version at which the member raised its hand, or 0 if that is down.
@@ -113,6 +115,8 @@ const (
 	LeaveReplaced  LeaveReason = "replaced"
 	LeaveRemoved   LeaveReason = "removed"
 	LeaveRoomEnded LeaveReason = "room-ended"
+	// LeaveAudience is only in the other clients' rosters. The member stays in the room, in its audience.
+	LeaveAudience LeaveReason = "audience"
 	// LeaveRosterLost is only in an Error. The store has lost the member's entry, or was restored from an earlier backup.
 	LeaveRosterLost LeaveReason = "roster-lost"
 )
@@ -136,4 +140,15 @@ type RosterChange struct {
 // it has applied, and sends Sync when it sees a gap.
 type RosterChanges struct {
 	Changes []RosterChange `json:"changes"`
+	// Range, unless it is zero, covers versions that Changes omits because they concern only the audience. A client that has
+	// reached Range.After applies Changes despite their gaps, and is then at Range.Through.
+	Range VersionRange `json:"range,omitzero"`
+	// Room, unless it is zero, is the room's state at Range.Through, which an omitted change has set.
+	Room RoomState `json:"room,omitzero"`
+}
+
+// VersionRange holds the roster versions above After, up to and including Through.
+type VersionRange struct {
+	After   uint64 `json:"after"`
+	Through uint64 `json:"through"`
 }

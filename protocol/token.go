@@ -66,6 +66,8 @@ type AccessClaims struct {
 	// Name is the display name; if it is empty the client chooses one.
 	Name   string `json:"name,omitempty"`
 	Rights Rights `json:"rights"`
+	// IsAudience keeps the member out of the other clients' rosters, until a promotion gives it the publish or host right.
+	IsAudience bool `json:"audienceMember,omitempty"`
 	// SizeHint is the expected number of members, or 0 if it is unknown.
 	SizeHint int `json:"sizeHint,omitempty"`
 	// Region is the one that the member is nearest to. If it is empty or no node is in it, the gateway's applies.
@@ -191,6 +193,8 @@ func (c *AccessClaims) validate() error {
 		return errors.New("room is empty")
 	case c.Identity == "":
 		return errors.New("identity is empty")
+	case c.IsAudience && (c.Rights.CanPublish || c.Rights.IsHost || !c.Rights.CanSubscribe):
+		return errors.New("audienceMember needs the subscribe right, and excludes the publish and host rights")
 	case c.SizeHint < 0:
 		return fmt.Errorf("sizeHint %d is negative", c.SizeHint)
 	}

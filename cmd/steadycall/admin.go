@@ -37,6 +37,7 @@ func newAdminCommand() *cobra.Command {
 		newOperationCommand("takeovers", "List the recent takeovers and planned moves", admin.WriteTakeovers),
 		newOperationCommand("rooms", "List the rooms that have members", admin.WriteRooms),
 		newOperationCommand("members ROOM", "List the members of a room", admin.WriteRoster),
+		newAudienceCommand(),
 		newOperationCommand("quality ROOM IDENTITY", "Explain the quality of a member's call", admin.WriteQuality),
 		newOperationCommand("calls TEXT", "Find ongoing and recent calls by name, identity or room, and explain each", admin.WriteCalls),
 		newOperationCommand("mute ROOM IDENTITY SOURCES", "Turn off a member's sources: any of microphone,camera,screen", admin.WriteConfirmation[wire.Enforcement]),
@@ -75,6 +76,18 @@ var actionSummaries = map[protocol.CommandAction]string{
 	protocol.ActionUnlock:             "Accept new members again",
 	protocol.ActionEnableWaitingRoom:  "Make new members wait for their admission, except hosts",
 	protocol.ActionDisableWaitingRoom: "Let new members in directly",
+}
+
+func newAudienceCommand() *cobra.Command {
+	command := newOperationCommand("audience ROOM", "List one page of a room's audience", admin.WriteAudiencePage)
+	search := command.Flags().String("search", "", "List only members whose identity or name contains this text.")
+	hasRaisedHand := command.Flags().Bool("raised-hand", false, "List only members with a raised hand, earliest first.")
+	after := command.Flags().Uint64("after", 0, "Continue after the page that has printed this number.")
+	callOperation := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return callOperation(command, append(arguments, *search, fmt.Sprint(*hasRaisedHand), fmt.Sprint(*after)))
+	}
+	return command
 }
 
 func newEndCommand() *cobra.Command {

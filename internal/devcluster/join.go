@@ -21,8 +21,8 @@ const (
 )
 
 // ServeJoinLink serves a link that redirects each visitor to the meeting page
-// with a token of their own. The query may set room, identity, name, region and host=true. The path
-// /admin under the link redirects to the status page.
+// with a token of their own. The query may set room, identity, name, region, and host=true or
+// audience=true. The path /admin under the link redirects to the status page.
 func (c *Cluster) ServeJoinLink() (string, error) {
 	ports, err := reservePorts(loopback)
 	if err != nil {
@@ -41,12 +41,14 @@ func (c *Cluster) ServeJoinLink() (string, error) {
 
 func (c *Cluster) redirectToMeeting(writer http.ResponseWriter, request *http.Request) {
 	query := request.URL.Query()
+	isAudience := query.Get("audience") == "true"
 	token, err := c.Keyring.SignAccessToken(protocol.AccessClaims{
-		Room:     cmp.Or(query.Get("room"), defaultRoom),
-		Identity: cmp.Or(query.Get("identity"), "guest-"+strings.ToLower(rand.Text()[:8])),
-		Name:     query.Get("name"),
-		Region:   query.Get("region"),
-		Rights:   protocol.Rights{CanPublish: true, CanSubscribe: true, CanSendData: true, IsHost: query.Get("host") == "true"},
+		Room:       cmp.Or(query.Get("room"), defaultRoom),
+		Identity:   cmp.Or(query.Get("identity"), "guest-"+strings.ToLower(rand.Text()[:8])),
+		Name:       query.Get("name"),
+		Region:     query.Get("region"),
+		IsAudience: isAudience,
+		Rights:     protocol.Rights{CanPublish: !isAudience, CanSubscribe: true, CanSendData: true, IsHost: query.Get("host") == "true"},
 	}, time.Now().Add(guestTokenLifetime))
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusBadRequest)

@@ -47,6 +47,8 @@ func (c *Connection) handleCommand(command protocol.Command) {
 		result := protocol.CommandResult{Sequence: command.Sequence, Error: reply.Error}
 		if reply.Enforcement != nil {
 			result.Enforcement = *reply.Enforcement
+		} else if reply.Error == nil && command.Action == protocol.ActionListAudience {
+			result.Audience, result.IsEnforced = new(getAudiencePage(&reply)), true
 		} else if reply.Error == nil {
 			result.Token, result.IsEnforced = c.gateway.signInvitation(request.Room, reply.SenderRights, issueTime), true
 		}
@@ -79,6 +81,23 @@ func (g *Gateway) RunCommand(room string, command protocol.Command, done Restric
 		return
 	}
 	g.callForRoom(newCommandRequest(room, roster.CommandID{CallID: g.allocateID(), Command: command}), keepEnforcement(done), preconditions...)
+}
+
+// ListAudience returns the page of the audience of room that query selects.
+func (g *Gateway) ListAudience(room string, query protocol.AudienceQuery, done func(protocol.AudiencePage, *protocol.Error)) {
+	command := protocol.Command{Sequence: 1, Action: protocol.ActionListAudience, Query: query}
+	if refusal := command.Validate(); refusal != nil {
+		done(protocol.AudiencePage{}, refusal)
+		return
+	}
+	g.callForRoom(newCommandRequest(room, roster.CommandID{CallID: g.allocateID(), Command: command}), func(reply wire.AdminReply) {
+		done(getAudiencePage(&reply), reply.Error)
+	})
+}
+
+// getAudiencePage restores an empty list, which gob decodes as nil.
+func getAudiencePage(reply *wire.AdminReply) protocol.AudiencePage {
+	return protocol.AudiencePage{Members: append([]protocol.Member{}, reply.AudiencePage.Members...), Next: reply.AudiencePage.Next}
 }
 
 // SendData delivers text once to the member with identity, or to every member if that is empty. done follows the commit.

@@ -35,7 +35,7 @@ type Refused struct {
 	WillRetry bool
 }
 
-// RosterChanged reports one applied change. Versions are consecutive.
+// RosterChanged reports one applied change. Versions are consecutive, except for the changes of others in the audience.
 type RosterChanged struct{ Change protocol.RosterChange }
 
 // RosterReplaced reports a new snapshot, after an absence so long that the server no longer has the missed changes,
@@ -47,6 +47,9 @@ type RosterReplaced struct {
 
 // RoomStateChanged reports a new state of the room. It follows Joined unless the state is zero.
 type RoomStateChanged struct{ State protocol.RoomState }
+
+// AudienceChanged reports new counts of the audience.
+type AudienceChanged struct{ Audience protocol.Audience }
 
 // RightsChanged reports a promotion, demotion or admission of this member.
 type RightsChanged struct{ Rights protocol.Rights }
@@ -166,6 +169,7 @@ func (JoinRequested) isEvent()     {}
 func (Joined) isEvent()            {}
 func (Refused) isEvent()           {}
 func (RosterChanged) isEvent()     {}
+func (AudienceChanged) isEvent()   {}
 func (RoomStateChanged) isEvent()  {}
 func (RightsChanged) isEvent()     {}
 func (ReactionsReceived) isEvent() {}

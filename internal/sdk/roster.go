@@ -1,6 +1,7 @@
 package sdk
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -22,7 +23,13 @@ type roster struct {
 	unappliedVersion uint64
 }
 
+func compareMemberIDs(a, b protocol.Member) int { return cmp.Compare(a.ID, b.ID) }
+
 func (r *roster) reset(members []protocol.Member, version uint64) {
+	// The own entry of a member of the audience comes last.
+	if !slices.IsSortedFunc(members, compareMemberIDs) {
+		members = slices.SortedFunc(slices.Values(members), compareMemberIDs)
+	}
 	r.members, r.version, r.isShared = members, version, true
 }
 
@@ -39,7 +46,9 @@ func (r *roster) applyChange(change protocol.RosterChange) {
 	index := slices.IndexFunc(r.members, func(member protocol.Member) bool { return member.ID == change.Member.ID })
 	switch {
 	case change.Kind == protocol.ChangeJoin:
-		r.members = append(r.members, change.Member)
+		// A member that leaves the audience has an earlier ID.
+		index, _ = slices.BinarySearchFunc(r.members, change.Member, compareMemberIDs)
+		r.members = slices.Insert(r.members, index, change.Member)
 	case index < 0:
 	case change.Kind == protocol.ChangeLeave:
 		r.members = slices.Delete(r.members, index, index+1)
@@ -48,13 +57,20 @@ func (r *roster) applyChange(change protocol.RosterChange) {
 	}
 }
 
-func (c *Client) handleRosterChanges(changes []protocol.RosterChange) {
+func (c *Client) handleRosterChanges(message *protocol.RosterChanges) {
 	defer c.sendAppliedIfDue()
-	for _, change := range changes {
+	if message.Range.Through != 0 && message.Range.Through <= c.roster.version {
+		return
+	}
+	if message.Range.After > c.roster.version {
+		c.requestMissingChanges(message.Range.Through)
+		return
+	}
+	for _, change := range message.Changes {
 		if c.isClosed || change.Version <= c.roster.version {
 			continue
 		}
-		if change.Version > c.roster.version+1 {
+		if change.Version > max(c.roster.version+1, message.Range.Through) {
 			c.requestMissingChanges(change.Version)
 			return
 		}
@@ -72,6 +88,14 @@ func (c *Client) handleRosterChanges(changes []protocol.RosterChange) {
 		if change.Kind == protocol.ChangeLeave {
 			c.handleMemberLeft(change)
 		}
+	}
+	if message.Range.Through == 0 || c.isClosed {
+		return
+	}
+	c.roster.version = message.Range.Through
+	// The range may include acknowledgedVersion.
+	if c.applyMutes(); message.Room != (protocol.RoomState{}) {
+		c.setRoomState(message.Room)
 	}
 }
 

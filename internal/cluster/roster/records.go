@@ -139,6 +139,9 @@ type Record struct {
 	DemotedRights protocol.Rights `json:"demotedRights,omitzero"`
 	// Admission is zero unless the member has joined without any right, and has one now.
 	Admission Admission `json:"admission,omitzero"`
+	// HasAudienceToken is the token's claim. VisibilityVersion is that of the latest update that has changed IsAudience, or 0.
+	HasAudienceToken  bool   `json:"audienceToken,omitempty"`
+	VisibilityVersion uint64 `json:"visibilityVersion,omitempty"`
 }
 
 // Change is one entry of the log.
@@ -157,16 +160,19 @@ type Change struct {
 	Meeting *Meeting `json:"meeting,omitempty"`
 }
 
-// ToProtocol returns what clients see of changes.
+// ToProtocol returns changes as the server API has them. Without an audience, clients see the same.
 func ToProtocol(changes []Change) []protocol.RosterChange {
 	converted := make([]protocol.RosterChange, len(changes))
-	for index, change := range changes {
-		converted[index] = protocol.RosterChange{
-			Version: change.Version, Kind: change.Kind, Member: change.Record.Member, Reason: change.Reason,
-		}
-		if change.Meeting != nil {
-			converted[index].Room = change.Meeting.RoomState
-		}
+	for index := range changes {
+		converted[index] = changes[index].toProtocol()
+	}
+	return converted
+}
+
+func (c *Change) toProtocol() protocol.RosterChange {
+	converted := protocol.RosterChange{Version: c.Version, Kind: c.Kind, Member: c.Record.Member, Reason: c.Reason}
+	if c.Meeting != nil {
+		converted.Room = c.Meeting.RoomState
 	}
 	return converted
 }

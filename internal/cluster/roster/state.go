@@ -64,11 +64,13 @@ func (s *State) GetMember(id protocol.MemberID) *Record { return s.members.Get(i
 // ListRecords returns the members in ID order.
 func (s *State) ListRecords() []*Record { return s.members.ListValues() }
 
-// ListMembers returns what clients see of the members, in ID order.
+// ListMembers returns the members outside the audience, in ID order.
 func (s *State) ListMembers() []protocol.Member {
-	members := make([]protocol.Member, 0, s.GetMemberCount())
-	for _, record := range s.ListRecords() {
-		members = append(members, record.Member)
+	members := []protocol.Member{}
+	for record := range s.members.IterateValues() {
+		if !record.IsAudience {
+			members = append(members, record.Member)
+		}
 	}
 	return members
 }

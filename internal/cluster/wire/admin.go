@@ -95,6 +95,8 @@ type AdminReply struct {
 	SenderRights protocol.Rights
 	Coverage     *Coverage
 	Matches      []calls.Match
+	// AudiencePage answers protocol.ActionListAudience.
+	AudiencePage protocol.AudiencePage
 }
 
 // Enforcement is the state of a stored mute, removal or end.

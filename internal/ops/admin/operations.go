@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -79,6 +80,7 @@ var operations = addCommandOperations(map[string]operation{
 			done(Roster{committed.Generation, committed.Version, committed.Members, committed.Changes, committed.RoomState}, err)
 		})
 	}),
+	"audience": newReadOperation([]string{"room", "search?", "raised-hand?", "after?"}, listAudience),
 	"quality": newReadOperation([]string{"room", "identity"}, func(core *gateway.Gateway, values []string, done reply) {
 		core.GetMemberStats(values[0], values[1], func(stats wire.MemberStats, err *protocol.Error) { done(describeQuality(stats), err) })
 	}),
@@ -118,6 +120,19 @@ func listNodes(core *gateway.Gateway, _ []string, done reply) {
 		slices.SortStableFunc(nodes, func(left, right gateway.NodeSummary) int { return strings.Compare(left.Name, right.Name) })
 		done(nodes, err)
 	})
+}
+
+func listAudience(core *gateway.Gateway, values []string, done reply) {
+	after, err := strconv.ParseUint(cmp.Or(values[3], "0"), 10, 64)
+	switch raisedHand := cmp.Or(values[2], "false"); {
+	case raisedHand != "true" && raisedHand != "false":
+		done(nil, newBadRequest("raised-hand is %q, expected true or false", raisedHand))
+	case err != nil:
+		done(nil, newBadRequest("after is %q, expected the next of an earlier reply", values[3]))
+	default:
+		query := protocol.AudienceQuery{Search: values[1], HasRaisedHand: raisedHand == "true", After: after}
+		core.ListAudience(values[0], query, forwardTo[protocol.AudiencePage](done))
+	}
 }
 
 func parseSources(list string) (sources protocol.Publishing, err *protocol.Error) {

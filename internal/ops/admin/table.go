@@ -81,7 +81,7 @@ func WriteRoster(output io.Writer, roster Roster) error {
 	err := writeTable(output, "ID IDENTITY NAME MICROPHONE CAMERA SCREEN STATE", roster.Members, func(member protocol.Member) []any {
 		blocked, missing := member.BlockedSources, member.MissingRights
 		state := listSetNames(map[string]bool{
-			"host": member.IsHost, "waiting": member.IsWaiting, "hand": member.HandVersion != 0,
+			"host": member.IsHost, "waiting": member.IsWaiting, "audience": member.IsAudience, "hand": member.HandVersion != 0,
 			"no-publish": missing.CanPublish, "no-subscribe": missing.CanSubscribe, "no-data": missing.CanSendData,
 			"microphone-blocked": blocked.Microphone, "camera-blocked": blocked.Camera, "screen-blocked": blocked.Screen,
 		})
@@ -93,6 +93,15 @@ func WriteRoster(output io.Writer, roster Roster) error {
 		"camera-blocked": room.BlockedSources.Camera, "screen-blocked": room.BlockedSources.Screen,
 	}); err == nil && state != "" {
 		_, err = fmt.Fprintln(output, "Room:", state)
+	}
+	return err
+}
+
+// WriteAudiencePage writes the reply to GET audience as text.
+func WriteAudiencePage(output io.Writer, page protocol.AudiencePage) error {
+	err := WriteRoster(output, Roster{Members: page.Members})
+	if err == nil && page.Next != 0 {
+		_, err = fmt.Fprintf(output, "The next page needs --after %d.\n", page.Next)
 	}
 	return err
 }

@@ -66,7 +66,7 @@ func (c *Connection) Close() {
 
 // MayReceive reports whether the member's rights allow message. One without any right is told only about itself.
 func (c *Connection) MayReceive(message *protocol.ServerMessage) bool {
-	return c.record == nil || c.record.Rights.HasAny() || message.Roster == nil && message.Speakers == nil && message.Reactions == nil
+	return c.record == nil || c.record.Rights.HasAny() || message.Roster == nil && message.Speakers == nil && message.Reactions == nil && message.Audience == nil
 }
 
 // Send sends message, if the member may receive it.

@@ -189,6 +189,7 @@ func (o Operation) stageRecord(record roster.Record, mutedSources protocol.Publi
 	if !previous.Rights.HasAny() && record.Rights.HasAny() {
 		record.Admission = roster.Admission{Version: version, DataIndex: o.GetDataIndex()}
 	}
+	record.UpdateAudience(version)
 	o.Writer.StageUpdate(record.ApplyMute(mutedSources.Union(record.BlockedSources.Subtract(previous.BlockedSources)), version))
 }
 

@@ -53,6 +53,7 @@ func DecideJoin(writer *roster.Writer, request roster.Record, now eventloop.Wall
 		record.IsWaiting = meeting.HasWaitingRoom
 	}
 	setRights(record, rights)
+	record.UpdateAudience(0)
 	record.DemotedRights, record.BlockedSources = override.DemotedRights, getBlockedSources(meeting, override, rights.IsHost)
 	withheld := record.Publishing.Intersect(record.GetForbiddenSources())
 	record.Publishing, record.WithheldSources = record.Publishing.Subtract(withheld), withheld

@@ -147,6 +147,12 @@ func (m *Member) newJoined() protocol.Joined {
 func (a *attachment) sendJoined(joined protocol.Joined, snapshot *wire.Snapshot) {
 	state, attached := &a.member.state, wire.Attached{Joined: joined, Snapshot: snapshot}
 	attached.Section, attached.WasHost = state.Record.Section, state.Record.DemotedRights.IsHost
+	if snapshot != nil && state.Record.IsAudience {
+		attached.OwnEntry = new(state.Record.Member)
+	}
+	if state.Record.Rights.HasAny() {
+		attached.Joined.Audience = a.room.audience.summary
+	}
 	if !joined.IsConfirmation {
 		a.sentRights = joined.Rights
 	}

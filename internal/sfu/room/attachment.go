@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/gatewaylink"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -15,6 +16,8 @@ type attachment struct {
 	member *Member
 	// rosterVersion is the latest change that the client has been sent.
 	rosterVersion uint64
+	// nextSyncSnapshotTime is the earliest at which handleSync sends another snapshot.
+	nextSyncSnapshotTime eventloop.Time
 	// sentRights are those of the latest Joined that was not a confirmation.
 	sentRights protocol.Rights
 	// replacedID is the member that the gateway has allowed this join to replace.

@@ -33,8 +33,8 @@ func (s *Service) newSnapshot(members []protocol.Member) *wire.Snapshot {
 
 func (r *Room) encodeSnapshot() *wire.Snapshot {
 	cache := &r.encodedRoster
-	if cache.snapshot == nil || cache.snapshotVersion != r.rosterVersion {
-		cache.snapshot, cache.snapshotVersion = r.service.newSnapshot(r.writer.Committed.ListMembers()), r.rosterVersion
+	if cache.snapshot == nil || cache.snapshotVersion != r.audience.publicVersion {
+		cache.snapshot, cache.snapshotVersion = r.service.newSnapshot(r.writer.Committed.ListMembers()), r.audience.publicVersion
 	}
 	return cache.snapshot
 }
@@ -121,11 +121,19 @@ func (a *attachment) sendChanges(changes []roster.Change) {
 	for chunk := range slices.Chunk(changes, maxChangesPerMessage) {
 		a.rosterVersion = chunk[len(chunk)-1].Version
 		if message := (protocol.ServerMessage{Roster: &protocol.RosterChanges{}}); a.MayReceive(&message) {
-			payload := a.room.encodeChanges(chunk)
+			payload := a.encodeView(chunk)
 			a.room.service.replays.chargeBytes(len(payload))
 			a.SendDelivery(&wire.Delivery{Payload: payload, Cursor: wire.Cursor{RosterVersion: a.rosterVersion}})
 		}
 	}
+}
+
+// encodeView returns the text of the roster message that has the member's view of changes.
+func (a *attachment) encodeView(changes []roster.Change) []byte {
+	if !slices.ContainsFunc(changes, concernsAudience) {
+		return a.room.encodeChanges(changes)
+	}
+	return protocol.ServerMessage{Roster: roster.ToView(changes, a.member.state.Record.ID, changes[0].Version-1)}.Encode()
 }
 
 // encodeVisibleMembers returns the member's snapshot of the loaded roster.

@@ -53,6 +53,8 @@ type Member struct {
 	presenceTime eventloop.RunningTime
 	// recordSendTime is when the record last changed, or the client last attached.
 	recordSendTime eventloop.Time
+	// privateVersion ends the latest commit of which the client has had a view of its own, or is 0.
+	privateVersion uint64
 	// joinTime is when this node learned of the member from the store, or 0 after a takeover.
 	joinTime eventloop.Time
 	// isTimeoutPending means that its timeout waits for a write to show that the store is reachable.
@@ -212,8 +214,7 @@ func (m *Member) handleRequest(message *protocol.ClientMessage) {
 		m.media.End()
 		m.runAfterOwnData(func() { r.runAfterLoad(m.stageRequestedLeave) })
 	case message.Sync != nil:
-		m.attachment.rosterVersion = message.Sync.RosterVersion
-		m.sendMissingChanges()
+		m.handleSync(message.Sync.RosterVersion)
 	case message.Data != nil:
 		m.handleData(*message.Data)
 	case message.Reaction != nil:

@@ -25,6 +25,10 @@ func (r *Room) runStateCommand(request *wire.AdminRequest, reply func(wire.Admin
 			r.replyAfterCommit(wire.AdminReply{SenderRights: staged.GetMember(request.Command.SenderID).Rights}, reply)
 			return
 		}
+		if refusal == nil && command.Action == protocol.ActionListAudience {
+			r.listAudience(command.Query, reply)
+			return
+		}
 		if refusal == nil && operation.IsForAll() {
 			refusal = r.sweepBudget.CheckAvailable(r.loop.Now())
 		}

@@ -31,7 +31,7 @@ func (m *Member) handleUpdate(update protocol.Update) {
 			r.writer.StageUpdate(record)
 		}
 		r.writer.RunAfterCommit(func() {
-			m.Send(protocol.ServerMessage{Ack: &protocol.Ack{UpdateSequence: update.Sequence, RosterVersion: r.rosterVersion}})
+			m.Send(protocol.ServerMessage{Ack: &protocol.Ack{UpdateSequence: update.Sequence, RosterVersion: m.getVisibleVersion()}})
 			if isEstimated {
 				m.repeatMute(update.Sequence)
 			}

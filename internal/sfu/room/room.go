@@ -7,6 +7,7 @@
 // Invariants:
 //   - Every confirmation follows a commit that compares the room's header. Until then a Joined is provisional.
 //   - Clients are sent only committed roster changes and committed reliable messages, in the store's order.
+//   - A client is sent no entry or change of another member of the audience.
 //   - A member has at most one connection, and an earlier attempt never displaces a later one.
 //   - A restriction is reported as enforced only on acknowledgements, never on a timeout.
 //   - Without a writer, the members are those of the replica, and whatever needs the store waits.
@@ -124,6 +125,7 @@ type Room struct {
 	outbox             outbox.Outbox
 	enforcement        roomEnforcement
 	encodedRoster      encodedRoster
+	audience           roomAudience
 	resumes            roomResumes
 	// rateLimiters holds, by identity, the buckets that are not full.
 	rateLimiters map[string]wire.RateLimiter
@@ -212,6 +214,7 @@ func (r *Room) RunTick() {
 	now := r.loop.Now()
 	maps.DeleteFunc(r.rateLimiters, func(_ string, limiter wire.RateLimiter) bool { return limiter.IsFull(now) })
 	r.runDataTick()
+	r.broadcastAudience()
 	r.visitMembers((*Member).runTick)
 	r.encodedRoster = encodedRoster{}
 	r.dropClosedResumes()

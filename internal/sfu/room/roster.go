@@ -33,6 +33,7 @@ func (r *Room) SetWriter(writer *roster.Writer) {
 	config := &r.service.config
 	writer.Clock, writer.HandleCommit = config.Clock, r.handleCommit
 	r.writer, r.rosterVersion = writer, r.loadedVersion
+	r.audience = roomAudience{publicVersion: r.rosterVersion, summary: r.countAudience()}
 	postEvent := config.PostEvent
 	if r.isFollower() {
 		postEvent = nil
@@ -133,12 +134,19 @@ func (r *Room) handleCommit(changes []roster.Change) {
 }
 
 func (r *Room) broadcastChanges(changes []roster.Change) {
+	r.sendOwnViews(changes)
+	view := roster.ToView(changes, 0, r.audience.publicVersion)
+	if len(view.Changes) == 0 && view.Room == (protocol.RoomState{}) {
+		return
+	}
+	r.audience.publicVersion = r.rosterVersion
 	members := r.members.ListValues()
 	if changes[0].Version <= r.endVersion {
 		// Telling each ended member of the others' leaves would take quadratic time. Each is told of its own.
 		members = members[r.members.CountKeysUpTo(protocol.MemberID(r.endVersion)):]
 	}
-	message := protocol.ServerMessage{Roster: &protocol.RosterChanges{Changes: roster.ToProtocol(changes)}}
-	members = slices.DeleteFunc(members, func(m *Member) bool { return m.attachment != nil && m.attachment.awaitsReplay })
-	gatewaylink.Broadcast(listConnections(members), message, wire.Cursor{RosterVersion: r.rosterVersion})
+	members = slices.DeleteFunc(members, func(m *Member) bool {
+		return m.privateVersion == r.rosterVersion || m.attachment != nil && m.attachment.awaitsReplay
+	})
+	gatewaylink.Broadcast(listConnections(members), protocol.ServerMessage{Roster: view}, wire.Cursor{RosterVersion: r.rosterVersion})
 }

@@ -54,6 +54,8 @@ type Client struct {
 	OmitsApplied bool
 	// IgnoresRoster is that of its Socket. It makes a large room with media affordable.
 	IgnoresRoster bool
+	// IgnoresRanges makes it a client that predates RosterChanges.Range, and sends Sync at a gap.
+	IgnoresRanges bool
 	// ExpectsOtherRights allows a Joined whose rights differ from those of Claims.
 	ExpectsOtherRights bool
 
@@ -63,6 +65,7 @@ type Client struct {
 	Members       []protocol.Member
 	Rights        protocol.Rights
 	RoomState     protocol.RoomState
+	Audience      protocol.Audience
 	Reactions     []protocol.Reactions
 	// Changes holds the roster changes applied, and Data the messages received.
 	Changes []protocol.RosterChange
@@ -76,6 +79,8 @@ type Client struct {
 	DataVersions []uint64
 	// DataGaps holds the length of Data at each DataGap.
 	DataGaps []int
+	// AckVersion is that of the latest Ack.
+	AckVersion uint64
 	// IsProvisional is from the latest Joined.
 	IsProvisional bool
 	// HasLeft means that the server has acknowledged a leave or reported one.
@@ -276,11 +281,13 @@ func (c *Client) handleMessage(message *protocol.ServerMessage) {
 	case message.Joined != nil:
 		c.handleJoined(message.Joined)
 	case message.Roster != nil:
-		for _, change := range message.Roster.Changes {
-			c.applyChange(change)
-		}
-		c.acknowledgeChanges(message.Roster.Changes)
+		c.handleRoster(message.Roster)
+	case message.Heartbeat != nil && c.IgnoresRanges && message.Heartbeat.RosterVersion > c.RosterVersion:
+		c.Send(protocol.ClientMessage{Sync: &protocol.Sync{RosterVersion: c.RosterVersion}})
+	case message.Audience != nil:
+		c.Audience = *message.Audience
 	case message.Ack != nil:
+		c.AckVersion = message.Ack.RosterVersion
 		c.HasLeft = c.HasLeft || message.Ack.HasLeft
 		c.pending = slices.DeleteFunc(c.pending, func(m protocol.ClientMessage) bool {
 			return m.Update != nil && m.Update.Sequence <= message.Ack.UpdateSequence
@@ -328,6 +335,9 @@ func (c *Client) handleJoined(joined *protocol.Joined) {
 	if joined.Members != nil {
 		c.Members, c.RosterVersion, c.RoomState = joined.Members, joined.RosterVersion, joined.RoomState
 	}
+	if !joined.IsProvisional {
+		c.Audience = joined.Audience
+	}
 	if !joined.IsConfirmation {
 		c.Rights = joined.Rights
 	}
@@ -339,6 +349,30 @@ func (c *Client) handleJoined(joined *protocol.Joined) {
 	if c.joinedVersion = joined.RosterVersion; !c.IsProvisional {
 		c.sendApplied(c.RosterVersion)
 	}
+}
+
+func (c *Client) handleRoster(message *protocol.RosterChanges) {
+	hasRange := message.Range.Through != 0 && !c.IgnoresRanges
+	if hasRange && (message.Range.After > c.RosterVersion || message.Range.Through <= c.RosterVersion) {
+		c.cluster.t.Fatalf("%s at roster version %d received the range %+v", c.Claims.Identity, c.RosterVersion, message.Range)
+	}
+	for _, change := range message.Changes {
+		if c.IgnoresRanges && change.Version <= c.RosterVersion {
+			continue
+		}
+		if c.IgnoresRanges && change.Version > c.RosterVersion+1 {
+			c.Send(protocol.ClientMessage{Sync: &protocol.Sync{RosterVersion: c.RosterVersion}})
+			break
+		}
+		if hasRange {
+			c.RosterVersion = max(c.RosterVersion, change.Version-1)
+		}
+		c.applyChange(change)
+	}
+	if hasRange {
+		c.RosterVersion, c.RoomState = message.Range.Through, cmp.Or(message.Room, c.RoomState)
+	}
+	c.acknowledgeChanges(message.Changes)
 }
 
 // acknowledgeChanges sends Applied if changes update the client's own entry, or reach the version of the latest Joined.
