@@ -33,7 +33,7 @@ func (l *rosterLog) findNextVisible(version uint64, viewerID protocol.MemberID) 
 }
 
 // maySkip reports whether the client of subject may go from version to next, which is not the following one.
-// A skipped change that is in no log can only be known to concern the audience if the final read has failed.
+// It accepts a skipped change that no client and no read has seen.
 func (c *rosterCheck) maySkip(subject *Subject, version, next uint64) bool {
 	missed := c.log.findNextVisible(version, subject.Record.History.MemberID)
 	return c.hasAudience && next > version && (missed == nil || missed.change.Version >= next)

@@ -24,8 +24,11 @@ type rosterOperation struct {
 	// reader is set for a read, which returned members.
 	reader  string
 	members []protocol.Member
-	// rank is the position in version order.
+	// viewerID is the reader's member, or 0 for the server API.
+	viewerID protocol.MemberID
+	// rank is the position in version order, and err tells why the operation is illegal there.
 	rank int
+	err  error
 }
 
 func (o *rosterOperation) String() string {
@@ -36,30 +39,25 @@ func (o *rosterOperation) String() string {
 	return fmt.Sprintf("%s at version %d, between %s and %s", name, o.version, formatTime(o.Start), formatTime(o.End))
 }
 
-// rosterState is immutable. members is in ID order.
-type rosterState struct {
-	operationCount int
-	members        []protocol.Member
-}
+// rosterState holds the members in ID order.
+type rosterState struct{ members []protocol.Member }
 
 func compareMembers(a, b protocol.Member) int { return cmp.Compare(a.ID, b.ID) }
 
 // applyOperation is the sequential specification of a roster.
-func (s rosterState) applyOperation(operation *rosterOperation) (rosterState, error) {
-	s.operationCount++
+func (s *rosterState) applyOperation(operation *rosterOperation) error {
 	if operation.reader != "" {
-		if !slices.Equal(s.members, operation.members) {
-			return s, fmt.Errorf("it lacks %v and wrongly holds %v",
-				subtractMembers(s.members, operation.members), subtractMembers(operation.members, s.members))
+		if expected := listVisibleMembers(s.members, operation.viewerID); !slices.Equal(expected, operation.members) {
+			return fmt.Errorf("it lacks %v and wrongly holds %v",
+				subtractMembers(expected, operation.members), subtractMembers(operation.members, expected))
 		}
-		return s, nil
+		return nil
 	}
 	member := operation.change.Member
 	index, isPresent := slices.BinarySearchFunc(s.members, member, compareMembers)
 	if isPresent == (operation.change.Kind == protocol.ChangeJoin) {
-		return s, fmt.Errorf("the member's presence before it is %t", isPresent)
+		return fmt.Errorf("the member's presence before it is %t", isPresent)
 	}
-	s.members = slices.Clone(s.members)
 	switch operation.change.Kind {
 	case protocol.ChangeJoin:
 		s.members = slices.Insert(s.members, index, member)
@@ -68,7 +66,7 @@ func (s rosterState) applyOperation(operation *rosterOperation) (rosterState, er
 	default:
 		s.members[index] = member
 	}
-	return s, nil
+	return nil
 }
 
 func subtractMembers(members, others []protocol.Member) []protocol.Member {
@@ -77,17 +75,13 @@ func subtractMembers(members, others []protocol.Member) []protocol.Member {
 
 // rosterModel accepts operations only in version order. That is stricter than
 // linearizability, and keeps the search linear when hundreds of joins overlap.
+// Each rank then has one roster, so the model's state is the number of operations.
 var rosterModel = porcupine.Model{
-	Init: func() any { return rosterState{} },
+	Init: func() any { return 0 },
 	Step: func(state, input, _ any) (bool, any) {
-		roster, operation := state.(rosterState), input.(*rosterOperation)
-		if operation.rank != roster.operationCount {
-			return false, state
-		}
-		next, err := roster.applyOperation(operation)
-		return err == nil, next
+		operation := input.(*rosterOperation)
+		return operation.rank == state.(int) && operation.err == nil, operation.rank + 1
 	},
-	Equal: func(a, b any) bool { return a.(rosterState).operationCount == b.(rosterState).operationCount },
 }
 
 func (c *rosterCheck) checkLinearizability() {
@@ -97,8 +91,13 @@ func (c *rosterCheck) checkLinearizability() {
 		return cmp.Or(cmp.Compare(a.version, b.version), cmp.Compare(min(len(a.reader), 1), min(len(b.reader), 1)), cmp.Compare(a.Start, b.Start))
 	})
 	history := make([]porcupine.Operation, len(operations))
+	var state rosterState
+	isLegal := true
 	for rank, operation := range operations {
-		operation.rank = rank
+		if operation.rank = rank; isLegal {
+			operation.err = state.applyOperation(operation)
+			isLegal = operation.err == nil
+		}
 		if operation.End < operation.Start {
 			c.addViolation(operation.End, "%s took effect before it was requested", operation)
 			return
@@ -113,12 +112,10 @@ func (c *rosterCheck) checkLinearizability() {
 
 // explainHistory names the first operation of a rejected history that breaks the model or real-time order.
 func explainHistory(operations []*rosterOperation) (time.Duration, error) {
-	var state rosterState
 	latestRequest := operations[0]
 	for _, operation := range operations {
-		var err error
-		if state, err = state.applyOperation(operation); err != nil {
-			return operation.End, fmt.Errorf("%s is illegal: %w", operation, err)
+		if operation.err != nil {
+			return operation.End, fmt.Errorf("%s is illegal: %w", operation, operation.err)
 		}
 		if operation.End < latestRequest.Start {
 			return latestRequest.End, fmt.Errorf("%s is ordered before %s", latestRequest, operation)
@@ -133,23 +130,23 @@ func explainHistory(operations []*rosterOperation) (time.Duration, error) {
 // listReads returns the snapshots, the reads of the server API and the final read, in version order.
 func (c *rosterCheck) listReads() []*rosterOperation {
 	var reads []*rosterOperation
-	addRead := func(reader string, span Span, version uint64, members []protocol.Member) {
+	addRead := func(reader string, viewerID protocol.MemberID, span Span, version uint64, members []protocol.Member) {
 		members = slices.SortedFunc(slices.Values(members), compareMembers)
-		reads = append(reads, &rosterOperation{Span: span, version: version, reader: reader, members: members})
+		reads = append(reads, &rosterOperation{Span: span, version: version, reader: reader, viewerID: viewerID, members: members})
 	}
 	for _, subject := range c.roommates {
 		if history := &subject.Record.History; subject.IsAdmitted() {
-			addRead(subject.Identity, Span{history.JoinRequestAt, history.JoinAckAt}, history.SnapshotVersion, history.Snapshot)
+			addRead(subject.Identity, history.MemberID, Span{history.JoinRequestAt, history.JoinAckAt}, history.SnapshotVersion, history.Snapshot)
 			for _, replacement := range history.Replacements {
-				addRead(subject.Identity, Span{history.JoinAckAt, replacement.At}, replacement.Version, replacement.Members)
+				addRead(subject.Identity, history.MemberID, Span{history.JoinAckAt, replacement.At}, replacement.Version, replacement.Members)
 			}
 		}
 	}
 	for _, read := range c.reads {
-		addRead(apiReader, Span{read.RequestAt, read.ReplyAt}, read.Version, read.Members)
+		addRead(apiReader, 0, Span{read.RequestAt, read.ReplyAt}, read.Version, read.Members)
 	}
 	if final := c.final; final != nil {
-		addRead("the final read", Span{final.RequestAt, final.ReplyAt}, final.Version, final.Members)
+		addRead("the final read", 0, Span{final.RequestAt, final.ReplyAt}, final.Version, final.Members)
 	}
 	slices.SortStableFunc(reads, func(a, b *rosterOperation) int { return cmp.Compare(a.version, b.version) })
 	return reads
@@ -237,6 +234,9 @@ func inferLeave(join protocol.RosterChange, subject *Subject, reads []*rosterOpe
 		}
 	}
 	for _, read := range reads {
+		if !isVisible(join.Member, read.viewerID) {
+			continue
+		}
 		_, isPresent := slices.BinarySearchFunc(read.members, join.Member, compareMembers)
 		if !isPresent && read.version > join.Version && read.End >= earliestAt && (seenAt == scenario.Forever || read.version < leave.Version) {
 			leave.Version, seenAt = read.version, read.End

@@ -111,7 +111,7 @@ func checkDestroyedRoom(run *Run, roommates []*Subject, final *FinalRoster, loss
 	}
 	for _, subject := range roommates {
 		if later.final != nil && subject.IsAdmitted() && subject.isPresentAtEnd {
-			if actual := subject.Record.History.buildRoster(); !slices.Equal(actual, later.final.Members) {
+			if actual := subject.Record.History.buildRoster(); !slices.Equal(actual, listVisibleMembers(later.final.Members, subject.Record.History.MemberID)) {
 				later.addViolation(final.ReplyAt, "%s lists %v, but the final read %v", subject.Identity, actual, final.Members)
 			}
 		}

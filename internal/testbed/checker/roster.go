@@ -29,7 +29,10 @@ type rosterLog struct {
 	entries map[uint64]*logEntry
 	// versions holds the keys of entries, in ascending order.
 	versions []uint64
-	leaves   map[protocol.MemberID]*logEntry
+	// publicVersions holds those that every client sees, and privateVersions the others, by their member of the audience.
+	publicVersions  []uint64
+	privateVersions map[protocol.MemberID][]uint64
+	leaves          map[protocol.MemberID]*logEntry
 }
 
 type logEntry struct {
@@ -49,11 +52,12 @@ type rosterCheck struct {
 	reads       []FinalRoster
 	log         *rosterLog
 	storeLossAt time.Duration
+	hasAudience bool
 }
 
 func newRosterCheck(run *Run, roommates []*Subject, verdict *Verdict) *rosterCheck {
 	return &rosterCheck{verdict: verdict, roommates: roommates, storeLossAt: run.FindStoreLossTime(), log: &rosterLog{
-		entries: map[uint64]*logEntry{}, leaves: map[protocol.MemberID]*logEntry{},
+		entries: map[uint64]*logEntry{}, leaves: map[protocol.MemberID]*logEntry{}, privateVersions: map[protocol.MemberID][]uint64{},
 	}}
 }
 
@@ -71,8 +75,10 @@ func (c *rosterCheck) setFinalRead(run *Run, final *FinalRoster) {
 }
 
 func (c *rosterCheck) checkHistories() *rosterLog {
+	c.hasAudience = slices.ContainsFunc(c.roommates, func(subject *Subject) bool { return subject.IsAudience })
 	c.collectChanges()
 	for _, subject := range c.roommates {
+		c.checkSequence(subject)
 		c.checkMember(subject)
 		c.checkConfirmation(subject)
 	}
@@ -107,7 +113,6 @@ func (c *rosterCheck) addViolation(at time.Duration, format string, arguments ..
 
 func (c *rosterCheck) collectChanges() {
 	for _, subject := range c.roommates {
-		c.checkSequence(subject)
 		for _, observed := range subject.Record.History.Changes {
 			c.addChange(logEntry{observed.Change, observed.At, subject.Identity})
 		}
@@ -124,13 +129,20 @@ func (c *rosterCheck) collectChanges() {
 	}
 	c.log.versions = slices.Sorted(maps.Keys(c.log.entries))
 	for _, version := range c.log.versions {
-		if entry := c.log.entries[version]; entry.change.Kind == protocol.ChangeLeave {
+		entry := c.log.entries[version]
+		if entry.change.Kind == protocol.ChangeLeave {
 			c.log.leaves[entry.change.Member.ID] = entry
+		}
+		if member := &entry.change.Member; member.IsAudience {
+			c.log.privateVersions[member.ID] = append(c.log.privateVersions[member.ID], version)
+		} else {
+			c.log.publicVersions = append(c.log.publicVersions, version)
 		}
 	}
 }
 
 // checkSequence requires consecutive versions, except at a snapshot that replaces changes which the servers may lack.
+// A client must skip the changes of others in the audience, and no other.
 func (c *rosterCheck) checkSequence(subject *Subject) {
 	history := &subject.Record.History
 	version, at, replacements := history.SnapshotVersion, history.JoinAckAt, history.Replacements
@@ -147,8 +159,11 @@ func (c *rosterCheck) checkSequence(subject *Subject) {
 			return
 		}
 		observed := history.Changes[index]
-		if observed.Change.Version != version+1 {
+		if observed.Change.Version != version+1 && !c.maySkip(subject, version, observed.Change.Version) {
 			c.addViolation(observed.At, "%s saw version %d after version %d", subject.Identity, observed.Change.Version, version)
+		}
+		if !isVisible(observed.Change.Member, history.MemberID) {
+			c.addViolation(observed.At, "%s saw version %d, which concerns another member of the audience", subject.Identity, observed.Change.Version)
 		}
 		version, at = observed.Change.Version, observed.At
 	}
@@ -172,7 +187,7 @@ func (c *rosterCheck) checkMember(subject *Subject) {
 	}
 	history := &subject.Record.History
 	if !slices.ContainsFunc(history.Snapshot, func(member protocol.Member) bool {
-		return member.ID == history.MemberID && member.Identity == subject.Identity
+		return member.ID == history.MemberID && member.Identity == subject.Identity && member.IsAudience == subject.IsAudience
 	}) {
 		c.addViolation(history.JoinAckAt, "the roster that acknowledged the join of %s lacks it as member %d", subject.Identity, history.MemberID)
 	}
@@ -187,10 +202,8 @@ func (c *rosterCheck) checkMember(subject *Subject) {
 	for _, replacement := range history.Replacements {
 		lastVersion = max(lastVersion, replacement.Version)
 	}
-	if index, _ := slices.BinarySearch(c.log.versions, lastVersion+1); index < len(c.log.versions) {
-		if missed := c.log.entries[c.log.versions[index]]; subject.getWorkingTime(missed.seenAt) > maxRosterLag {
-			c.addViolation(subject.Record.EndAt, "%s never saw version %d, which %s saw at %s",
-				subject.Identity, missed.change.Version, missed.witness, formatTime(missed.seenAt))
-		}
+	if missed := c.log.findNextVisible(lastVersion, history.MemberID); missed != nil && subject.getWorkingTime(missed.seenAt) > maxRosterLag {
+		c.addViolation(subject.Record.EndAt, "%s never saw version %d, which %s saw at %s",
+			subject.Identity, missed.change.Version, missed.witness, formatTime(missed.seenAt))
 	}
 }

@@ -24,7 +24,7 @@ type tokenIssuer struct {
 func (i *tokenIssuer) signToken(issueAt time.Duration) (err error) {
 	member, start := i.config.Member, i.config.Start
 	i.token, err = i.config.Keyring.SignAccessTokenAt(protocol.AccessClaims{
-		Room: member.Room.Name, Identity: member.Identity, SizeHint: member.Room.Size,
+		Room: member.Room.Name, Identity: member.Identity, SizeHint: member.Room.Size, IsAudience: member.IsAudience,
 		Region: i.config.Plan.Scenario.Cluster.GetRegionName(member.Region),
 		Rights: protocol.Rights{CanPublish: !member.IsAudience, CanSubscribe: true, CanSendData: !member.IsAudience},
 	}, start.Add(issueAt).ToStandard(), start.Add(member.JoinAt+tokenLifetime).ToStandard())

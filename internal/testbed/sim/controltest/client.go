@@ -79,6 +79,8 @@ type Client struct {
 	DataVersions []uint64
 	// DataGaps holds the length of Data at each DataGap.
 	DataGaps []int
+	// ReceivedBytes sums the sizes of all signalling messages.
+	ReceivedBytes int
 	// AckVersion is that of the latest Ack.
 	AckVersion uint64
 	// IsProvisional is from the latest Joined.
@@ -241,6 +243,7 @@ func (c *Client) connect() {
 	c.Join.Attempt++
 	c.socket, c.isAttached, c.heardTime = c.cluster.Dial(c.GetGateway()), false, c.cluster.Loop.Now()
 	c.socket.handle, c.socket.BytesPerSecond, c.socket.IgnoresRoster = c.handleMessage, c.BytesPerSecond, c.IgnoresRoster
+	c.socket.receivedBytes = &c.ReceivedBytes
 	if c.ResumeToken == "" {
 		c.socket.Send(protocol.ClientMessage{Join: &c.Join})
 		return

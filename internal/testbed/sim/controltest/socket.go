@@ -34,6 +34,8 @@ type Socket struct {
 	instance   *instance
 	connection *gateway.Connection
 	handle     func(*protocol.ServerMessage)
+	// receivedBytes, unless it is nil, sums the sizes of the gateway's messages.
+	receivedBytes *int
 	// drainTime is when the messages so far have passed BytesPerSecond.
 	drainTime eventloop.Time
 }
@@ -85,6 +87,9 @@ type gatewaySocket struct{ client *Socket }
 
 func (g gatewaySocket) Send(text []byte) {
 	s := g.client
+	if s.receivedBytes != nil {
+		*s.receivedBytes += len(text)
+	}
 	if s.IsDiscarding || s.IgnoresRoster && bytes.HasPrefix(text, []byte(`{"roster":`)) {
 		return
 	}
