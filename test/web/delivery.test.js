@@ -68,3 +68,18 @@ test('a repeated data message is delivered once for each sender', () => {
   ].map(([senderId, sequence]) => exchange.acceptDelivery(senderId, sequence));
   assert.deepEqual(actual, [true, false, true, true, false]);
 });
+
+test('a range skips the versions of the audience, but no missed change', () => {
+  /** @type {ClientMessage[]} */
+  const sent = [];
+  /** @type {number[]} */
+  const delivered = [];
+  const roster = new RosterSequencer(
+    (message) => sent.push(message),
+    ({ version }) => delivered.push(version),
+  );
+  assert.equal(roster.handleChanges(createChanges(3, 5), { after: 0, through: 7 }), true);
+  assert.equal(roster.handleChanges(createChanges(3, 5), { after: 0, through: 7 }), false);
+  assert.equal(roster.handleChanges(createChanges(10), { after: 8, through: 10 }), false);
+  assert.deepEqual([delivered, roster.version, sent], [[3, 5], 7, [{ sync: { rosterVersion: 7 } }]]);
+});

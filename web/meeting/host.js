@@ -1,6 +1,7 @@
 // A host's controls. The server checks the right; the page only hides what would be refused.
 
 /** @import { Enforcement, RemoteParticipant, Room, Source } from '../sdk/index.js' */
+import { bindAudienceList } from './audience.js';
 import { cloneTemplate, getElement, setText, setVisible } from './dom.js';
 import { formatInvitationLink } from './link.js';
 import { bindWaitingList } from './waiting.js';
@@ -34,6 +35,7 @@ export class HostControls {
     room.on('localParticipantUpdated', render).on('roomStateChanged', render);
     render();
     bindWaitingList(room, (request, successMessage) => this.#reportResult(request, successMessage));
+    bindAudienceList(room, (request, successMessage) => this.#reportResult(request, successMessage));
     getElement('#lower-hands-button', HTMLButtonElement).onclick = () =>
       this.#reportResult(room.lowerAllHands(), 'All hands are lowered.');
     getElement('#invite-button', HTMLButtonElement).onclick = () =>

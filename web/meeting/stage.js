@@ -80,7 +80,8 @@ export class Stage {
     for (const participant of [this.#room.localParticipant, ...this.#room.remoteParticipants.values()]) {
       for (const source of /** @type {const} */ (['camera', 'screen'])) {
         const key = `${participant.id}/${source}`;
-        if (source === 'camera' || participant.isScreenShareEnabled) current.set(key, { key, participant, source });
+        const isShown = source === 'camera' ? !participant.isAudience : participant.isScreenShareEnabled;
+        if (isShown) current.set(key, { key, participant, source });
       }
     }
     this.#feeds = [...this.#feeds.filter(({ key }) => current.delete(key)), ...current.values()];

@@ -1,6 +1,6 @@
 /** @import { DisconnectReason } from './events.js' */
 /** @import { Participant } from './participant.js' */
-/** @import { Command, CommandResult, Right, SendMessage, Source } from './protocol.js' */
+/** @import { Command, CommandResult, Right, SendMessage, Source, StoredAudiencePage } from './protocol.js' */
 import { checkLimit, checkText, countBytes } from './data.js';
 import { SteadycallError } from './errors.js';
 import {
@@ -19,7 +19,7 @@ import {
  * @property {string[]} pending The identities for which that is not proven.
  */
 
-/** @typedef {Enforcement & {token?: string}} CommandReply */
+/** @typedef {Enforcement & {token?: string, audience?: StoredAudiencePage}} CommandReply */
 
 /**
  * @typedef {object} PendingCommand
@@ -30,7 +30,7 @@ import {
  */
 
 /** No other action undoes these, so their order does not matter. */
-const UNORDERED_ACTIONS = ['mute', 'mute-all', 'remove', 'end', 'invite'];
+const UNORDERED_ACTIONS = ['mute', 'mute-all', 'remove', 'end', 'invite', 'list-audience'];
 
 /**
  * @param {string} parameter
@@ -139,10 +139,11 @@ export class CommandSender {
   }
 
   /** @param {CommandResult} result */
-  handleResult({ sequence, enforced, pending = [], token, error }) {
+  handleResult({ sequence, enforced, pending = [], token, audience, error }) {
     const entry = this.#pending.get(sequence);
     if (!entry) return;
-    if (!error) return entry.handleResult({ enforced, pending, ...(token && { token }) });
+    if (!error)
+      return entry.handleResult({ enforced, pending, ...(token && { token }), ...(audience && { audience }) });
     if (error.code !== 'unavailable' && !(error.code === 'rate-limited' && entry.isUncertain))
       return entry.handleResult(new SteadycallError(error.code, error.message));
     entry.isUncertain = true;

@@ -15,6 +15,7 @@
  */
 /** @typedef {{text: string, topic: string, reliable: boolean, participant: RemoteParticipant | undefined}} DataMessage */
 /** @typedef {{isLocked: boolean, hasWaitingRoom: boolean, blockedSources: Source[], attributes: Attributes}} RoomState */
+/** @typedef {{count: number, raisedHandCount: number}} Audience */
 /** @typedef {{kind: string, count: number, participants: Participant[]}} Reaction A large room names no participants. */
 
 /**
@@ -33,6 +34,7 @@
  *   localParticipantUpdated: [participant: Participant],
  *   waitingParticipantsChanged: [],
  *   roomStateChanged: [state: RoomState],
+ *   audienceChanged: [audience: Audience],
  *   reactionsReceived: [reactions: Reaction[]],
  *   trackPublished: [track: RemoteVideoTrack, participant: RemoteParticipant],
  *   trackUnpublished: [track: RemoteVideoTrack, participant: RemoteParticipant],

@@ -8,6 +8,7 @@ export { LocalTrack, RemoteVideoTrack, Track } from './track.js';
 /** @typedef {import('./commands.js').Enforcement} Enforcement */
 /** @typedef {import('./encodings.js').VideoCodec} VideoCodec */
 /** @typedef {import('./errors.js').ErrorCode} ErrorCode */
+/** @typedef {import('./events.js').Audience} Audience */
 /** @typedef {import('./events.js').ConnectionQuality} ConnectionQuality */
 /** @typedef {import('./events.js').ConnectionState} ConnectionState */
 /** @typedef {import('./events.js').DataMessage} DataMessage */

@@ -1,5 +1,5 @@
 /** @import { DisconnectReason, RosterStatus } from './events.js' */
-/** @import { ClientMessage, Data, Joined, Publishing, RosterChange, ServerError, ServerMessage, Source } from './protocol.js' */
+/** @import { ClientMessage, Data, Joined, Publishing, RosterChange, ServerError, ServerMessage, Source, StoredAudience, StoredRoomState } from './protocol.js' */
 import { CommandSender } from './commands.js';
 import { DataExchange } from './data.js';
 import { SteadycallError } from './errors.js';
@@ -19,6 +19,8 @@ const CAPABILITIES = { acceptsFragments: true, acceptsBeacon: true, acceptsFallb
  * @property {(joined: Joined) => void} handleJoined
  * @property {(change: RosterChange) => void} handleRosterChange A change of another member.
  * @property {(change: RosterChange) => void} [handleOwnUpdate] Precedes its handleServerUpdate.
+ * @property {(room: StoredRoomState) => void} [handleRoomState] The state from a change of another member of the audience.
+ * @property {(audience: StoredAudience) => void} [handleAudience]
  * @property {(mutedSources: Source[]) => void} handleServerUpdate An administrator has turned these sources off.
  * @property {(data: Data) => void} handleData
  * @property {(message: ServerMessage) => void} handleMessage Receives every message.
@@ -159,6 +161,8 @@ export class Membership {
     // A provisional Joined may carry a token that is older than the client's.
     if (joined && !joined.provisional) this.#resumeToken = joined.resumeToken;
     if (joined) this.commands.handleJoined(!joined.provisional);
+    const audience = joined && !joined.provisional ? (joined.audience ?? { count: 0 }) : message.audience;
+    if (audience) this.#handler.handleAudience?.(audience);
     if (message.commandResult) this.commands.handleResult(message.commandResult);
     if (joined?.confirmation) {
       this.#sendApplied(true);
@@ -168,7 +172,10 @@ export class Membership {
     this.#handler.handleMessage(message);
     // A gateway that has lost the owner does not know whether that reaches the store.
     if (heartbeat?.ownerAlive || heartbeat?.ownerNew) this.#isStoreDown = Boolean(heartbeat.storeDown);
-    if (roster) this.#roster.handleChanges(roster.changes ?? []);
+    if (roster && this.#roster.handleChanges(roster.changes ?? [], roster.range)) {
+      if (roster.room) this.#handler.handleRoomState?.(roster.room);
+      this.#applyMutes();
+    }
     if (heartbeat && this.memberId) this.#roster.handleHeartbeat(heartbeat.rosterVersion);
     if (data) this.#handleData(data);
     if (dataGap) this.#dataIndex = dataGap.index;

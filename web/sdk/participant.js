@@ -19,6 +19,8 @@ export class Participant {
 
   /** Whether the member is in the waiting room. */
   isWaiting = false;
+  /** Whether the member is in the audience, which `remoteParticipants` lacks. */
+  isAudience = false;
   /**
    * The sources that a host keeps off.
    * @type {Source[]}
@@ -49,11 +51,21 @@ export class Participant {
    * @internal
    * @param {Member} member
    */
-  setMember({ id, identity, name, waiting = false, blockedSources, handVersion = 0, attributes = {} }) {
+  setMember({
+    id,
+    identity,
+    name,
+    waiting = false,
+    audience = false,
+    blockedSources,
+    handVersion = 0,
+    attributes = {},
+  }) {
     this.id = id;
     this.identity = identity;
     this.name = name && /[^\s\p{Default_Ignorable_Code_Point}]/u.test(name) ? name : identity;
     this.isWaiting = waiting;
+    this.isAudience = audience;
     this.blockedSources = listSources(blockedSources);
     this.handVersion = handVersion;
     this.attributes = attributes;

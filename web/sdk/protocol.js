@@ -6,6 +6,7 @@ export const MAX_MESSAGE_BYTES = 64 << 10;
 export const MAX_DATA_BYTES = 32 << 10;
 export const MAX_UNRELIABLE_DATA_BYTES = 4 << 10;
 export const MAX_TOPIC_BYTES = 128;
+export const MAX_SEARCH_BYTES = 128;
 export const MAX_RECIPIENT_COUNT = 1000;
 export const MAX_PENDING_COMMANDS = 20;
 export const COMMAND_TIMEOUT_MS = 30_000;
@@ -38,19 +39,27 @@ export const BEACON_STREAM_ID = 'beacon';
 /**
  * @typedef {'mute' | 'mute-all' | 'remove' | 'end' | 'invite' | 'block' | 'unblock' | 'block-all' | 'unblock-all'
  *   | 'promote' | 'demote' | 'admit' | 'admit-all' | 'raise-hand' | 'lower-hand' | 'lower-all-hands' | 'set-attributes'
- *   | 'set-room-attributes' | 'lock' | 'unlock' | 'enable-waiting-room' | 'disable-waiting-room'} CommandAction
+ *   | 'set-room-attributes' | 'lock' | 'unlock' | 'enable-waiting-room' | 'disable-waiting-room'
+ *   | 'list-audience'} CommandAction
  */
 /**
  * @typedef {{sequence: number, action: CommandAction, identity?: string, sources?: Partial<Publishing>,
- *   rights?: Partial<Rights>, attributes?: Attributes, revoke?: boolean}} Command
+ *   rights?: Partial<Rights>, attributes?: Attributes, revoke?: boolean, query?: AudienceQuery}} Command
  */
-/** @typedef {{sequence: number, enforced: boolean, pending?: string[], token?: string, error?: ServerError}} CommandResult */
+/** @typedef {{search?: string, raisedHand?: boolean, after?: number}} AudienceQuery */
+/** @typedef {{members: Member[], next?: number}} StoredAudiencePage */
+/** @typedef {{count: number, raisedHands?: number}} StoredAudience */
+/** @typedef {{after: number, through: number}} VersionRange */
+/**
+ * @typedef {{sequence: number, enforced: boolean, pending?: string[], token?: string, audience?: StoredAudiencePage,
+ *   error?: ServerError}} CommandResult
+ */
 /**
  * @typedef {{id: number, identity: string, name?: string, publishing: Publishing, host?: boolean, missingRights?: Rights,
- *   waiting?: boolean, blockedSources?: Publishing, handVersion?: number, attributes?: Attributes}} Member
+ *   waiting?: boolean, audience?: boolean, blockedSources?: Publishing, handVersion?: number, attributes?: Attributes}} Member
  */
 /** @typedef {{locked?: boolean, waitingRoom?: boolean, blockedSources?: Publishing, attributes?: Attributes}} StoredRoomState */
-/** @typedef {'requested' | 'timeout' | 'replaced' | 'removed' | 'room-ended' | 'roster-lost'} LeaveReason */
+/** @typedef {'requested' | 'timeout' | 'replaced' | 'removed' | 'room-ended' | 'roster-lost' | 'audience'} LeaveReason */
 /** @typedef {{version: number, kind: 'join' | 'update' | 'leave', member: Member, reason?: LeaveReason, room?: StoredRoomState}} RosterChange */
 /** @typedef {'downlink' | 'sender' | 'no-slot' | 'codec' | 'overload'} PauseReason */
 /** @typedef {{memberId: number, source: VideoSource, height: number}} Tile */
@@ -94,6 +103,7 @@ export const BEACON_STREAM_ID = 'beacon';
  * @property {Member[]} [members]
  * @property {StoredRoomState} [roomState] It applies when `members` does.
  * @property {number} rosterVersion
+ * @property {StoredAudience} [audience] It applies unless `provisional`.
  * @property {string} [generation] Changes when the cluster's store loses data or is restored.
  * @property {boolean} [reset] The room has lost changes that the client has seen.
  * @property {number} [commonMemberId] After a reset, the IDs up to it name the same members as before.
@@ -106,7 +116,8 @@ export const BEACON_STREAM_ID = 'beacon';
 /**
  * @typedef {object} ServerMessage
  * @property {Joined} [joined]
- * @property {{changes: RosterChange[] | null}} [roster]
+ * @property {{changes: RosterChange[] | null, range?: VersionRange, room?: StoredRoomState}} [roster]
+ * @property {StoredAudience} [audience]
  * @property {{updateSequence?: number, left?: boolean, rosterVersion: number}} [ack]
  * @property {Offer} [offer]
  * @property {{epoch: number}} [takeover]

@@ -1,9 +1,13 @@
 /** @import { CommandReply, Enforcement } from './commands.js' */
 /** @import { RoomEvents } from './events.js' */
 /** @import { Participant } from './participant.js' */
-/** @import { Command, Right, Source } from './protocol.js' */
+/** @import { AudienceQuery, Command, Right, Source } from './protocol.js' */
 import { encodeAttributes, encodeRights, encodeSources, getIdentity } from './commands.js';
+import { checkLimit, checkText, countBytes } from './data.js';
 import { Emitter } from './emitter.js';
+import { SteadycallError } from './errors.js';
+import { RemoteParticipant } from './participant.js';
+import { MAX_SEARCH_BYTES } from './protocol.js';
 
 /**
  * The methods of a Room that send a command. Each resolves once its change is stored, and needs the host right unless
@@ -139,6 +143,26 @@ export class RoomCommands extends Emitter {
   /** @param {Record<string, string>} patch As in `setAttributes`. */
   async setRoomAttributes(patch) {
     await this.#sendCommand({ action: 'set-room-attributes', attributes: encodeAttributes(patch) });
+  }
+
+  /**
+   * Resolves to up to 100 members of the audience, which the other methods accept. They get no later update.
+   * @param {AudienceQuery} [query] `search` is a part of the name or identity. `raisedHand` lists only raised hands,
+   *   earliest first. `after` is the `next` of the previous page, which is 0 on the last.
+   */
+  async listAudience({ search = '', raisedHand = false, after = 0 } = {}) {
+    checkText('search', search);
+    checkLimit('the byte count of search', countBytes(search), MAX_SEARCH_BYTES);
+    if (!Number.isSafeInteger(after) || after < 0)
+      throw new SteadycallError('bad-request', `after is ${after}, expected the next of a page`);
+    const query = { search, raisedHand: Boolean(raisedHand), after };
+    const { audience } = await this.#sendCommand({ action: 'list-audience', query });
+    const participants = (audience?.members ?? []).map((member) => {
+      const participant = new RemoteParticipant();
+      participant.setMember(member);
+      return participant;
+    });
+    return { participants, next: audience?.next ?? 0 };
   }
 
   /** Resolves to an access token for one guest, with the local rights except `host`. It is valid for 4 hours. */

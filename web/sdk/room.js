@@ -1,8 +1,8 @@
 /** @import { VideoCodec } from './encodings.js' */
-/** @import { ConnectionQuality, ConnectionState, DisconnectReason, RoomState, RosterStatus } from './events.js' */
+/** @import { Audience, ConnectionQuality, ConnectionState, DisconnectReason, RoomState, RosterStatus } from './events.js' */
 /** @import { Participant, RemoteParticipant } from './participant.js' */
 /** @import { PathSample } from './path-monitor.js' */
-/** @import { ClientMessage, Joined, Member, RosterChange, SendMessage, ServerMessage, Source, StoredRoomState } from './protocol.js' */
+/** @import { ClientMessage, Joined, Member, RosterChange, SendMessage, ServerMessage, Source, StoredAudience, StoredRoomState } from './protocol.js' */
 import { AudioPlayer } from './audio.js';
 import { getRecipientIds } from './data.js';
 import { SteadycallError } from './errors.js';
@@ -60,6 +60,11 @@ export class Room extends RoomCommands {
   rosterStatus = { isMembershipConfirmed: true, isStoreAvailable: true, pendingSources: [] };
   /** What hosts and the server API have set. */
   roomState = decodeRoomState();
+  /**
+   * The counts of the members that `remoteParticipants` lacks, the local one included.
+   * @type {Audience}
+   */
+  audience = { count: 0, raisedHandCount: 0 };
   localParticipant = new LocalParticipant(
     (source) => this.#handleLocalChange(source),
     (source) => this.#membership?.recordSourceRequest(source),
@@ -201,6 +206,8 @@ export class Room extends RoomCommands {
           this.#updateLocalParticipant(member);
           if (room) this.#setRoomState(room);
         },
+        handleRoomState: (stored) => this.#setRoomState(stored),
+        handleAudience: (stored) => this.#setAudience(stored),
         handleServerUpdate: (mutedSources) => this.#handleServerUpdate(mutedSources),
         handleData: (data) => {
           const { text, topic = '', reliable = true } = data;
@@ -375,6 +382,13 @@ export class Room extends RoomCommands {
     if (JSON.stringify(state) === JSON.stringify(this.roomState)) return;
     this.roomState = state;
     this.emit('roomStateChanged', state);
+  }
+
+  /** @param {StoredAudience} stored */
+  #setAudience({ count, raisedHands: raisedHandCount = 0 }) {
+    if (count === this.audience.count && raisedHandCount === this.audience.raisedHandCount) return;
+    this.audience = { count, raisedHandCount };
+    this.emit('audienceChanged', this.audience);
   }
 
   /** @param {number} id */

@@ -1,4 +1,4 @@
-/** @import { RosterChange, SendMessage } from './protocol.js' */
+/** @import { RosterChange, SendMessage, VersionRange } from './protocol.js' */
 
 /** Delivers each roster change once and in version order, and requests the missing ones. */
 export class RosterSequencer {
@@ -17,16 +17,23 @@ export class RosterSequencer {
     this.#deliver = deliver;
   }
 
-  /** @param {RosterChange[]} changes */
-  handleChanges(changes) {
+  /**
+   * Returns whether `range` has advanced the version.
+   * @param {RosterChange[]} changes
+   * @param {VersionRange} [range] Its other versions concern only the audience.
+   */
+  handleChanges(changes, range) {
+    const isInRange = range !== undefined && range.after <= this.version && this.version < range.through;
     for (const change of changes) {
-      if (change.version === this.version + 1) {
+      if (change.version === this.version + 1 || (isInRange && change.version > this.version)) {
         this.version = change.version;
         this.#deliver(change);
       } else if (change.version > this.version && this.#lastSyncVersion !== this.version) {
         this.#requestSync();
       }
     }
+    if (isInRange) this.version = range.through;
+    return isInRange;
   }
 
   /**

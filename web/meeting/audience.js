@@ -1,0 +1,92 @@
+// The audience's counts for everyone, and one page of its members for a host.
+
+/** @import { RemoteParticipant, Room } from '../sdk/index.js' */
+/** @import { ReportResult } from './host.js' */
+import { cloneTemplate, getElement, setText, setVisible } from './dom.js';
+
+/** Spaces the requests for the list, of which each costs the room a write. */
+const REFRESH_DELAY_MS = 500;
+
+/**
+ * @param {Room} room
+ * @param {ReportResult} reportResult
+ */
+export function bindAudienceList(room, reportResult) {
+  const panel = getElement('#people-panel', HTMLElement);
+  const list = getElement('#audience-list', HTMLElement);
+  const filterInput = getElement('#people-filter', HTMLInputElement);
+  const handsButton = getElement('#audience-hands-button', HTMLButtonElement);
+  const nextButton = getElement('#audience-next-button', HTMLButtonElement);
+  /** The `after` of the shown page, and that of the next one. */
+  let [after, next] = [0, 0];
+  let [isOutdated, isRefreshing] = [false, false];
+  /** @type {Map<number, HTMLElement>} */
+  let rows = new Map();
+
+  /** @param {RemoteParticipant} viewer */
+  const createRow = (viewer) => {
+    const row = cloneTemplate('#viewer-template');
+    setText('bdi', viewer.name, row);
+    row.title = viewer.identity;
+    getElement('.promote', HTMLButtonElement, row).onclick = () =>
+      reportResult(room.promoteParticipant(viewer, ['publish']), `${viewer.name} may speak.`);
+    getElement('.remove', HTMLButtonElement, row).onclick = () => {
+      if (confirm(`Remove ${viewer.name}? Their link will no longer work.`))
+        reportResult(room.removeParticipant(viewer), `${viewer.name} was removed.`);
+    };
+    return row;
+  };
+
+  const loadPage = async () => {
+    const query = { search: filterInput.value.trim(), raisedHand: handsButton.ariaPressed === 'true', after };
+    const page = await room.listAudience(query);
+    // A row that stays keeps its element, and so the focus.
+    const listed = new Map(page.participants.map((viewer) => [viewer.id, rows.get(viewer.id) ?? createRow(viewer)]));
+    for (const [id, row] of rows) if (!listed.has(id)) row.remove();
+    for (const [index, row] of [...listed.values()].entries()) {
+      setVisible('.hand', page.participants[index]?.isHandRaised ?? false, row);
+      if (list.children[index] !== row) list.insertBefore(row, list.children[index] ?? null);
+    }
+    [rows, next] = [listed, page.next];
+    nextButton.textContent = next > 0 ? 'Next page' : 'First page';
+    nextButton.hidden = next === 0 && after === 0;
+  };
+
+  const refreshList = async () => {
+    isOutdated = true;
+    if (isRefreshing) return;
+    isRefreshing = true;
+    while (isOutdated && room.localParticipant.rights.host && room.audience.count > 0 && !panel.hidden) {
+      isOutdated = false;
+      await loadPage().catch((error) => reportResult(Promise.reject(error), ''));
+      await new Promise((resolve) => setTimeout(resolve, REFRESH_DELAY_MS));
+    }
+    isRefreshing = false;
+  };
+
+  /** @param {number} position */
+  const showPage = (position) => {
+    after = position;
+    void refreshList();
+  };
+
+  const render = () => {
+    const { count, raisedHandCount } = room.audience;
+    setVisible('#audience', count > 0);
+    setText('#audience-title', `Audience (${count})`);
+    handsButton.textContent = `Raised hands (${raisedHandCount})`;
+    for (const element of [list, handsButton]) element.hidden = !room.localParticipant.rights.host;
+    nextButton.hidden ||= list.hidden;
+    void refreshList();
+  };
+
+  handsButton.onclick = () => {
+    handsButton.ariaPressed = String(handsButton.ariaPressed !== 'true');
+    showPage(0);
+  };
+  nextButton.onclick = () => showPage(next);
+  filterInput.addEventListener('input', () => showPage(0));
+  new MutationObserver(render).observe(panel, { attributeFilter: ['hidden'] });
+  room.on('audienceChanged', render).on('localParticipantUpdated', render);
+  render();
+}
