@@ -45,11 +45,13 @@ func (c *Connection) handleCommand(command protocol.Command) {
 	issueTime := c.gateway.loop.GetWallTime().ToStandard()
 	c.gateway.callForRoom(request, func(reply wire.AdminReply) {
 		result := protocol.CommandResult{Sequence: command.Sequence, Error: reply.Error}
-		if reply.Enforcement != nil {
+		switch {
+		case reply.Enforcement != nil:
 			result.Enforcement = *reply.Enforcement
-		} else if reply.Error == nil && command.Action == protocol.ActionListAudience {
+		case reply.Error != nil:
+		case command.Action == protocol.ActionListAudience:
 			result.Audience, result.IsEnforced = new(getAudiencePage(&reply)), true
-		} else if reply.Error == nil {
+		default:
 			result.Token, result.IsEnforced = c.gateway.signInvitation(request.Room, reply.SenderRights, issueTime), true
 		}
 		if command.NeedsHostRight() {
