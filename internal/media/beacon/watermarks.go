@@ -175,7 +175,12 @@ func (w *Watermarks) Raise(evidence *Evidence, proof *Proof) Term {
 		}
 	}
 	for _, provenTime := range evidence.SectionTimes {
-		term = term.Intersect(waiveIfRejoined(Term{End: provenTime}))
+		section := Term{End: provenTime}
+		// This node's own term has not restarted, so it would confirm the watermarks at once.
+		if !evidence.WasSenderMissing {
+			section = waiveIfRejoined(section)
+		}
+		term = term.Intersect(section)
 	}
 	delivery := waiveIfRejoined(evidence.DeliveryTerm)
 	term = term.Intersect(delivery)
