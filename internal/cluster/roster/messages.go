@@ -36,6 +36,8 @@ type MessagePosition struct {
 	// UnverifiedVersion is the roster version at which the room has continued from a backup or a standby's Copy, or 0.
 	// Messages after that state are lost, and only the members up to this version can tell whether there were any.
 	UnverifiedVersion uint64 `json:"unverified,omitzero"`
+	// HasServerMessages means that the server API has sent the room a message. No member can vouch for that sender.
+	HasServerMessages bool `json:"server,omitzero"`
 	// GenerationHash identifies the generation of the latest write, and ForkIndex is the LastIndex at its start, or at
 	// least 1. Both are 0 until the store's first loss.
 	GenerationHash uint32 `json:"generation,omitzero"`

@@ -122,6 +122,7 @@ func (l *Log) BuildWrite(now eventloop.Time, limits Limits, isMember func(protoc
 		operations, next.entryValue = append(operations, put), put.Value
 	}
 	next.position.GenerationHash, next.position.ForkIndex = l.generationHash, l.forkIndex
+	next.position.HasServerMessages = next.position.HasServerMessages || l.GetAcceptedSequence(0) > 0
 	if l.isVerifiedAt(next.lastIndex) {
 		next.position.UnverifiedVersion = 0
 	}

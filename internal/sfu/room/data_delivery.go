@@ -24,7 +24,14 @@ func (m *Member) startData() {
 func (a *attachment) startReading() {
 	r, log, index := a.room, a.room.data.log, a.Request.Cursor.DataIndex
 	id := a.member.state.Record.ID
-	if !a.member.state.Record.Rights.HasAny() || r.isFollower() {
+	if r.isFollower() {
+		return
+	}
+	if !a.member.state.Record.Rights.HasAny() {
+		// A loss of the store may have undone its admission.
+		if !log.IsKnownIndex(index) {
+			a.member.handleUnknownPosition()
+		}
 		return
 	}
 	if log.IsKnownIndex(index) {

@@ -24,11 +24,15 @@ type lossEvidence struct {
 	lossIndex uint64
 	// hasLostContact reports whether another owner may have continued beyond the replica. It is nil without a takeover.
 	hasLostContact func() bool
+	// takeoverGenerationID is the open generation at that takeover.
+	takeoverGenerationID string
+	// mayLackServerMessages means that nothing shows that the log has the server API's last confirmed message.
+	mayLackServerMessages bool
 }
 
 // SetContactCheck takes lossEvidence.hasLostContact, which is called at the claim.
 func (r *Room) SetContactCheck(hasLostContact func() bool) {
-	r.data.loss.hasLostContact = hasLostContact
+	r.data.loss.hasLostContact, r.data.loss.takeoverGenerationID = hasLostContact, r.service.config.GetGeneration().ID
 }
 
 func (r *Room) setDataGeneration() {
@@ -43,14 +47,19 @@ func (r *Room) loadUnverifiedSenders() {
 	if version == 0 {
 		return
 	}
-	r.data.loss.unverified = map[protocol.MemberID]*Member{}
-	hasLostContact := r.data.loss.hasLostContact != nil && r.data.loss.hasLostContact()
+	loss := &r.data.loss
+	loss.unverified = map[protocol.MemberID]*Member{}
+	hasLostContact := loss.hasLostContact != nil && loss.hasLostContact()
+	// A replica that has outlived the loss, in contact, has every right and every confirmed message of the server API.
+	isReplicaWhole := loss.hasLostContact != nil && !hasLostContact && loss.takeoverGenerationID != r.service.config.GetGeneration().ID
+	loss.mayLackServerMessages = r.writer.GetHeader().Messages.HasServerMessages && !isReplicaWhole
 	for _, record := range r.writer.Committed.ListRecords() {
-		if uint64(record.ID) > version || !record.Rights.CanSendData {
+		// Otherwise a lost admission or promotion may have given the member the right.
+		if uint64(record.ID) > version || !record.Rights.CanSendData && isReplicaWhole {
 			continue
 		}
 		m := r.members.Get(record.ID)
-		r.data.loss.unverified[record.ID] = m
+		loss.unverified[record.ID] = m
 		if hasLostContact {
 			m.discardEarlierPositions()
 		}
@@ -180,6 +189,8 @@ func (r *Room) checkUnverifiedSenders() {
 	case !log.IsLoaded():
 	case log.GetUnverifiedVersion() == 0:
 		loss.unverified = nil
+	case loss.mayLackServerMessages:
+		r.appendLoss()
 	case len(loss.unverified) == 0:
 		log.MarkVerified()
 	default:

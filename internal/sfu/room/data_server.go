@@ -11,7 +11,8 @@ import (
 // The server API may send a room wire.UnitsPerSecond messages a second, like a client.
 const serverDataBurstUnits = wire.BurstUnits
 
-// sendServerData answers wire.AdminSendData once the message has committed. The data log must be loaded.
+// sendServerData answers wire.AdminSendData once the message has committed, and each standby has that header or has failed.
+// The data log must be loaded.
 func (r *Room) sendServerData(request *wire.AdminRequest, reply func(wire.AdminReply)) {
 	log := r.data.log
 	isAppended, isKnown := log.FindServerMessage(request.Data.RequestID, request.DataIndex)
@@ -30,11 +31,12 @@ func (r *Room) sendServerData(request *wire.AdminRequest, reply func(wire.AdminR
 			return
 		}
 	}
+	confirm := func() { r.holders.RunAfterReplication(func() { reply(wire.AdminReply{}) }) }
 	if log.GetLastIndex() <= log.GetCommittedIndex() {
-		reply(wire.AdminReply{})
+		confirm()
 		return
 	}
-	r.data.waiters = append(r.data.waiters, commitWaiter{log.GetLastIndex(), func() { reply(wire.AdminReply{}) }})
+	r.data.waiters = append(r.data.waiters, commitWaiter{log.GetLastIndex(), confirm})
 }
 
 func (r *Room) appendServerData(request *wire.AdminRequest) *protocol.Error {

@@ -26,6 +26,8 @@ type session struct {
 	leaveTime, abandonTime time.Duration
 	// admissionTime dates its first "joined" with a roster in which it does not wait.
 	admissionTime time.Duration
+	// readmissionTime dates the next such "joined" after a restore has undone the admission. It is 0 otherwise.
+	readmissionTime time.Duration
 }
 
 func (s *session) hasWaited() bool { return s.admissionTime > s.joinTime }
@@ -115,8 +117,14 @@ func (r *room) addEvent(event *record.Event) {
 	case event.IsAbandoned:
 		s.abandonTime = min(s.abandonTime, event.Time)
 	}
-	if joined := getJoined(event); joined != nil && (joined.Members != nil || event.Time == s.joinTime) && !isWaitingGuest(joined) {
-		s.admissionTime = min(s.admissionTime, event.Time)
+	switch joined := getJoined(event); {
+	case joined == nil || joined.Members == nil && event.Time != s.joinTime:
+	case !isWaitingGuest(joined):
+		s.admissionTime, s.readmissionTime = min(s.admissionTime, event.Time), min(s.readmissionTime, event.Time)
+	case s.admissionTime != never:
+		r.expect(SettingDurability, event.Time, joined.IsProvisional || r.hasDestructionBetween(s.startTime, event.Time),
+			"%s waits again after its admission", s)
+		s.readmissionTime = never
 	}
 	if event.Sent != nil && event.Sent.Leave != nil {
 		s.leaveTime = min(s.leaveTime, event.Time)

@@ -139,7 +139,7 @@ func (r *room) checkCompleteness(
 		}
 	}
 	for _, m := range r.messages {
-		if !m.IsReliable() || m.firstTime == never || m.sendTime < s.admissionTime || m.sender == s || !m.isFor(s) {
+		if !m.IsReliable() || m.firstTime == never || m.sendTime < max(s.admissionTime, s.readmissionTime) || m.sender == s || !m.isFor(s) {
 			continue
 		}
 		if _, isDelivered := deliveryTimes[m]; isDelivered {
