@@ -48,7 +48,7 @@ func TestBackupThatOverlapsWipeIsCompleteOrFails(t *testing.T) {
 					return
 				}
 				restored := memstore.New()
-				_, restoreErr := backup.Restore(func(transaction store.Transaction) (store.Result, error) { return restored.Apply(transaction), nil }, &file)
+				_, restoreErr := backup.RestoreWithClock(func(transaction store.Transaction) (store.Result, error) { return restored.Apply(transaction), nil }, &file, c.GetWallTime)
 				committed, parseErr := roster.ParseCommitted(restored.Apply(roster.NewReadTransaction("late")))
 				if err = errors.Join(err, restoreErr, parseErr); err != nil || len(committed.Members) != 1 {
 					t.Errorf("wipe %s before transaction %d: the backup has %d members and error %v, expected 1 member", wipeAge, wipeIndex, len(committed.Members), err)

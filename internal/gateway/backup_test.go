@@ -30,7 +30,7 @@ func readBackupVersion(t *testing.T, c *controltest.Cluster) (uint64, error) {
 		return 0, err
 	}
 	restored := memstore.New()
-	if _, err := backup.Restore(func(transaction store.Transaction) (store.Result, error) { return restored.Apply(transaction), nil }, &file); err != nil {
+	if _, err := backup.RestoreWithClock(func(transaction store.Transaction) (store.Result, error) { return restored.Apply(transaction), nil }, &file, c.GetWallTime); err != nil {
 		t.Fatal(err)
 	}
 	committed, err := roster.ParseCommitted(restored.Apply(roster.NewReadTransaction("call")))
@@ -95,7 +95,7 @@ func TestBackupOfRestoredStoreNeedsNoConfirmation(t *testing.T) {
 		execute := func(transaction store.Transaction) (store.Result, error) { return c.Database.Apply(transaction), nil }
 		_, saveErr := backup.Save(execute, &file)
 		c.Database.Restore(memstore.New())
-		_, restoreErr := backup.Restore(execute, &file)
+		_, restoreErr := backup.RestoreWithClock(execute, &file, c.GetWallTime)
 		if version, err := readBackupVersion(t, c); errors.Join(saveErr, restoreErr, err) != nil || version != 1 {
 			t.Fatalf("backup has version %d and error %v, expected version 1", version, errors.Join(saveErr, restoreErr, err))
 		}

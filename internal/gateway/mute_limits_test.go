@@ -38,7 +38,7 @@ func (m *muteTest) restoreAfterChange(change func()) {
 		process.Kill()
 	}
 	m.Database.Restore(memstore.New())
-	if _, err := backup.Restore(executeTransaction, &file); err != nil {
+	if _, err := backup.RestoreWithClock(executeTransaction, &file, m.GetWallTime); err != nil {
 		m.t.Fatal(err)
 	}
 	for _, process := range processes {

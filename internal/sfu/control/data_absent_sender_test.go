@@ -155,7 +155,7 @@ func TestRestoreOfABackupCausesAGapOnlyWhereAMessageCanBeMissing(t *testing.T) {
 				t.Fatal(err)
 			}
 			sendNumberedData(c, sender, "after ", test.missedCountAfter, 50*time.Millisecond)
-			if _, err := backup.Restore(newExecutor(image), file); err != nil {
+			if _, err := backup.RestoreWithClock(newExecutor(image), file, c.GetWallTime); err != nil {
 				t.Fatal(err)
 			}
 			sender.IsOffline, receiver.IsOffline = test.isSenderAbsent, false

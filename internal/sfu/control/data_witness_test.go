@@ -18,7 +18,7 @@ func saveBackup(t *testing.T, c *cluster) *memstore.Database {
 	if _, err := backup.Save(newExecutor(c.Database), file); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := backup.Restore(newExecutor(image), file); err != nil {
+	if _, err := backup.RestoreWithClock(newExecutor(image), file, c.GetWallTime); err != nil {
 		t.Fatal(err)
 	}
 	return image

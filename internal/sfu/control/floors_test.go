@@ -45,7 +45,7 @@ func TestResumeInRestoredRoomNeedsNoStore(t *testing.T) {
 		t.Fatal(err)
 	}
 	image := memstore.New()
-	if _, err := backup.Restore(newExecutor(image), &file); err != nil {
+	if _, err := backup.RestoreWithClock(newExecutor(image), &file, c.GetWallTime); err != nil {
 		t.Fatal(err)
 	}
 	restartWithStore(c, image)

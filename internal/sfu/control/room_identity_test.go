@@ -147,7 +147,7 @@ func TestRestoredBackupIssuesNoNumberAgain(t *testing.T) {
 	lost, lostInOtherRoom := c.NewClient(room).Start(), c.StartRoom("later", 1)[0]
 	c.Loop.RunFor(time.Second)
 	image := memstore.New()
-	if _, err := backup.Restore(newExecutor(image), &file); err != nil {
+	if _, err := backup.RestoreWithClock(newExecutor(image), &file, c.GetWallTime); err != nil {
 		t.Fatal(err)
 	}
 	restartWithStore(c, image)

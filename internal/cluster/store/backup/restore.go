@@ -19,6 +19,11 @@ import (
 // Restore writes the keys of a backup as a new generation, and returns their number. The store must be empty, or hold
 // only what an interrupted Restore of the same backup has written. Its operator asserts that every earlier node has ended.
 func Restore(execute Executor, input io.Reader) (keyCount int, err error) {
+	return RestoreWithClock(execute, input, time.Now)
+}
+
+// RestoreWithClock is Restore for a cluster whose wall clock is getTime, such as a simulated one.
+func RestoreWithClock(execute Executor, input io.Reader, getTime func() time.Time) (keyCount int, err error) {
 	saved, floor, err := readArchive(input)
 	if err != nil {
 		return 0, err
@@ -41,13 +46,13 @@ func Restore(execute Executor, input io.Reader) (keyCount int, err error) {
 		return 0, err
 	}
 	// Versions, member IDs and epochs may have been issued since the backup.
-	writes = append(writes, schema.NewPut(schema.BackupFloorKey, floor.AddRestoreMargin(time.Now())))
+	writes = append(writes, schema.NewPut(schema.BackupFloorKey, floor.AddRestoreMargin(getTime())))
 	for page := range slices.Chunk(writes, store.MaxOperations) {
 		if _, err = execute(store.Transaction{Then: page}); err != nil {
 			break
 		}
 	}
-	if next.IsWaiting, next.MinIssueMillis = false, time.Now().UnixMilli(); err == nil {
+	if next.IsWaiting, next.MinIssueMillis = false, getTime().UnixMilli(); err == nil {
 		err = replaceGeneration(execute, next.ID, next)
 	}
 	if err != nil {

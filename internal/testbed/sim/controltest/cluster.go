@@ -255,3 +255,6 @@ func (c *Cluster) CheckRosters(clients ...*Client) {
 		}
 	}
 }
+
+// GetWallTime returns the virtual time, without any process's skew.
+func (c *Cluster) GetWallTime() time.Time { return c.Loop.Now().ToStandard() }
