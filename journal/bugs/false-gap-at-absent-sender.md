@@ -53,3 +53,14 @@ All five cases of `TestLostMessageOfASenderWhoseResumeAStandbyHasMissedIsReporte
 
 **What remains.** A firewall resets the owner's connections to the other nodes, and no other node's. The owner continues with the store, and both are destroyed before the partition heals.
 Each survivor then has the inputs of a crash of that process, so a design that reports this loss also sends a gap after every such crash. A member that joins in that partition was always lost in the same way.
+
+## Review: senders that have no position
+
+Two features of the same day had senders that this design does not ask. Each lost a confirmed message without a gap (`data_witness_test.go`).
+
+| Sender | Fix |
+|---|---|
+| The server API. Its message for an offline member followed the backup, or reached no standby. | It is confirmed after the standbys' acknowledgements. The header says that the room has had one, and such a room gets a gap unless it continues from a replica that has stayed in contact. |
+| A guest that was admitted after the backup. It waits again, so its position was never read. | The position counts. Without such a replica, members that lack the `data` right must show theirs too. |
+
+The server API's first message in a room can still be lost without notice, if no member that saw it returns. Reporting that needs a gap in every room after each restore, also in those without chat.

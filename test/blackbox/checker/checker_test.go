@@ -13,10 +13,13 @@ import (
 
 type events = []*record.Event
 
-// readRecord returns one room of a real run, without its tokens. A node was killed, and then the store wiped.
-func readRecord(t *testing.T) events {
+// mediaRecord is one room of a real run. A node was killed, and then the store wiped.
+const mediaRecord = "record"
+
+// readRecord returns the record with name, which has no tokens.
+func readRecord(t *testing.T, name string) events {
 	t.Helper()
-	file, err := os.Open("testdata/record.jsonl.gz")
+	file, err := os.Open("testdata/" + name + ".jsonl.gz")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -83,11 +86,13 @@ func findAnswer(all events, isRequest func(*record.ClientMessage) bool, isMatch 
 	})
 }
 
-var alterations = []struct {
+type alteration struct {
 	name     string
 	expected checker.Promise
 	alter    func(all events)
-}{
+}
+
+var alterations = []alteration{
 	{"one client sees another change", checker.RosterOrder, func(all events) {
 		findLast(all, func(event *record.Event) bool {
 			return event.Received != nil && event.Received.Roster != nil
@@ -177,6 +182,11 @@ var alterations = []struct {
 		findLast(all, isLeaveWebhook).Webhook.Body.Member.ID++
 	}},
 	{"a webhook is lost", checker.WebhookDelivery, func(all events) { findLast(all, isLeaveWebhook).Webhook = nil }},
+	{"the talkers hear nobody at the end", checker.AudioDelivery, func(all events) {
+		for _, event := range listMatches(all, func(event *record.Event) bool { return event.Audio != nil }) {
+			event.Audio.SendTime -= 5 * time.Second
+		}
+	}},
 	{"a client must give up", checker.Progress, func(all events) {
 		findLast(all, hasError("stale-attempt", "")).Received.Error.Code = "unavailable"
 	}},
@@ -187,16 +197,20 @@ func isLeaveWebhook(event *record.Event) bool {
 }
 
 func TestRealRecordKeepsEveryPromise(t *testing.T) {
-	if report := checker.CheckRecord(readRecord(t)); len(report.Violations) > 0 {
-		t.Fatal(report)
+	for _, name := range []string{mediaRecord, hostedRecord} {
+		if report := checker.CheckRecord(readRecord(t, name)); len(report.Violations) > 0 {
+			t.Fatal(name, report)
+		}
 	}
 }
 
-func TestAlteredRecordBreaksAPromise(t *testing.T) {
+func TestAlteredRecordBreaksAPromise(t *testing.T) { checkAlterations(t, mediaRecord, alterations) }
+
+func checkAlterations(t *testing.T, recordName string, alterations []alteration) {
 	for _, alteration := range alterations {
 		t.Run(alteration.name, func(t *testing.T) {
 			t.Parallel()
-			all := readRecord(t)
+			all := readRecord(t, recordName)
 			alteration.alter(all)
 			if report := checker.CheckRecord(all); !report.HasViolation(alteration.expected) {
 				t.Fatalf("expected a violation of %s:\n%v", alteration.expected, report)
