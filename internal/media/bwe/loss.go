@@ -16,8 +16,9 @@ const (
 	overflowQueueDelay = 60 * time.Millisecond
 	minPolicedTime     = time.Second
 	maxPolicedTime     = 8 * time.Second
-	// maxSteadyPolicedTime applies to a policer whose rate stays the same. Each attempt to exceed that costs
-	// keyframes, and a longer time delays the use of a higher rate.
+	// maxSteadyPolicedTime applies to a policer at the same rate after minSameRateCount probes. Each attempt to
+	// exceed that costs keyframes, and a longer time delays the use of a higher rate.
+	minSameRateCount     = 3
 	maxSteadyPolicedTime = 32 * time.Second
 	// minOutage without a delivery is an outage, which says nothing about loss or rate.
 	minOutage       = 200 * time.Millisecond
@@ -41,10 +42,11 @@ type lossModel struct {
 	// policedUntil ends the policedTime that follows it, in which the capacity is not raised.
 	policedUntil eventloop.Time
 	policedTime  time.Duration
-	// policedRate is the delivered rate at the last excess.
-	policedRate Bitrate
-	trial       cutTrial
-	runsTrials  bool
+	// policedRate is the delivered rate at the last excess. sameRateCount consecutive probes have found about that rate.
+	policedRate   Bitrate
+	sameRateCount int
+	trial         cutTrial
+	runsTrials    bool
 	// heavyLoss is a loss share above maxBackgroundLoss that a trial has shown to be random, or 0.
 	heavyLoss float64
 
@@ -111,9 +113,13 @@ func (l *lossModel) updatePolicedTime(now eventloop.Time, delivered Bitrate) {
 	isContinuous := l.runsTrials && now < l.policedUntil
 	// The first loss after a probe measures the burst allowance too, so the rate may seem higher.
 	isSameRate := delivered > l.policedRate.Scale(0.75) && delivered < l.policedRate.Scale(1.4) && delivered >= starvedCapacity
-	l.policedRate = delivered
+	if l.policedRate = delivered; !isSameRate || now.Sub(l.policedUntil) > 2*maxPolicedTime {
+		l.sameRateCount, l.policedTime = 0, min(l.policedTime, maxPolicedTime)
+	} else if now >= l.policedUntil {
+		l.sameRateCount++
+	}
 	switch {
-	case isSameRate && l.policedTime >= maxPolicedTime && now.Sub(l.policedUntil) < 2*maxPolicedTime:
+	case l.sameRateCount >= minSameRateCount:
 		if now >= l.policedUntil {
 			l.policedTime = min(2*l.policedTime, maxSteadyPolicedTime)
 		}

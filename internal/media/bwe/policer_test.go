@@ -43,3 +43,25 @@ func TestPolicerIsFollowedAfterHeavyRandomLoss(t *testing.T) {
 	p.extraLoss = 0
 	p.expectEstimate(t, 2*collapseAt+1500*time.Millisecond, 400*bwe.Kbps, 0.6, 1.3)
 }
+
+func TestSteadyPolicerIsRarelyExceededAndItsRiseIsFound(t *testing.T) {
+	const riseTime = 2 * time.Minute
+	schedule := scenario.RateSchedule{{Rate: bwe.Mbps}, {At: riseTime, Rate: 3 * bwe.Mbps}}
+	p := newPath(scenario.Link{Rate: schedule, Policer: 100 * time.Millisecond}, 5*bwe.Mbps)
+	excessCount, wasExceeded := 0, false
+	for elapsed := time.Minute; elapsed < riseTime; elapsed += 50 * time.Millisecond {
+		p.loop.RunUntil(startTime.Add(elapsed))
+		isExceeded := p.estimator.GetEstimate() > bwe.Mbps.Scale(1.2)
+		if isExceeded && !wasExceeded {
+			excessCount++
+		}
+		wasExceeded = isExceeded
+	}
+	if excessCount > 2 {
+		t.Errorf("expected at most 2 estimates above the policer's rate in the second minute, actual %d", excessCount)
+	}
+	p.loop.RunUntil(startTime.Add(riseTime + 33*time.Second))
+	if actual := p.estimator.GetEstimate(); actual < 2*bwe.Mbps {
+		t.Errorf("expected at least 2 Mbps 33 s after the rise, actual %d", actual)
+	}
+}
