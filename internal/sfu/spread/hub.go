@@ -42,6 +42,8 @@ type remoteSection struct {
 	rosterTime             eventloop.Time
 	isChanged              bool
 	leaveAcks              []leaveAck
+	// lacksPublisher means that a scan has found no member that may send, and that none has changed since.
+	lacksPublisher bool
 	// unsettledLeaves follow the latest revision that the section has settled. Unless hasSettled, there may be others.
 	unsettledLeaves []leave
 	hasSettled      bool

@@ -26,6 +26,7 @@ type remoteMember struct {
 func (h *Hub) AddMember(record *roster.Record, entry *room.Member) room.Media {
 	m := &remoteMember{section: h.getSection(record.Section), state: entry.GetState()}
 	m.section.members.Put(record.ID, m)
+	m.section.lacksPublisher = false
 	m.section.startRevision()
 	return m
 }
@@ -49,15 +50,20 @@ func (s *remoteSection) buildRoster() *wire.SectionRoster {
 }
 
 func (s *remoteSection) hasPublisher() bool {
+	if s.lacksPublisher {
+		return false
+	}
 	for m := range s.members.IterateValues() {
 		if m.state.MaySend() {
 			return true
 		}
 	}
+	s.lacksPublisher = true
 	return false
 }
 
 func (m *remoteMember) Update() {
+	m.section.lacksPublisher = false
 	if m.record != m.state.Record || m.minToken != m.state.MinTokenAttempt {
 		m.record, m.minToken = m.state.Record, m.state.MinTokenAttempt
 		m.section.startRevision()
