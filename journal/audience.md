@@ -1,0 +1,60 @@
+# The audience
+
+**Problem.** Every client got every join, and every join the whole roster. 5,000 joins cost 3.9 GB of signalling. A town hall needs members that
+are stored like any other, and cost the other clients nothing. Released SDKs must keep working, and they need consecutive versions.
+
+## One sequence, and a view for each client
+
+| Option | Against |
+|---|---|
+| A second sequence for the audience (the earlier plan) | A member's ID is the version of its join. Restrictions, exposure records, tombstones, webhooks and the feeds of sections all compare one version. |
+| The gateway renumbers each connection's versions | They return in `resume`, `sync`, `applied` and `requestVersions`, at any gateway |
+| A placeholder for each hidden version | Its cost still grows with the audience, and the released Go SDK reports each as a leave |
+| **One sequence. A message names the range that it covers.** | A released SDK sees a gap |
+
+These were compared on paper. The store, replication, sections and enforcement did not change, so promise 1 holds for the audience as for anyone.
+`roster.ToView` is the whole filter. A commit that concerns only the audience is sent to its own members, without a pass over the room.
+
+A released SDK sends `sync` at the gap, and gets a snapshot of the listed members. That needs no capability flag. Each round costs it about 22 of its 50 units a second,
+so the snapshots are a second apart, and the heartbeat repeats a dropped `sync`. In one trial on real processes, the released Go SDK followed joins, leaves, a promotion and a demotion,
+as a listed member and as a viewer. The slowest change took 1.4 s. The released JavaScript SDK was read, not run.
+
+- The role follows from the token and the rights: an audience token without `publish` and `host`. So `promote` and `demote` move a member in and out, and the existing overrides carry that through a reload.
+- An `ack` named the room's version, which a client no longer reaches while only the audience changes. Both SDKs wait for it before they notice a mute. It now names `getVisibleVersion`.
+- The server API changes the room's state through an update of the first member, who may be a viewer. The others then get the state without the update.
+- Hands are a count, and hosts list them. A message for each hand would again grow with the audience.
+- A waiting guest is listed until its admission, so that hosts see it. A waiting room therefore undoes the saving.
+
+## Results
+
+`go test ./internal/sfu/moderation -run '^$' -bench TownHall -benchtime 1x`, one run each. It has scripted clients, no packets and no delay to the store.
+The real times are from busy cores, and include the idle work of 72 nodes, which weighs more among 1,000.
+
+| Members, of whom 30 are listed | Signalling for each | Nodes' control time for each | Media at p99 | A message reaches all |
+|---|---|---|---|---|
+| 1,000, without the role | 201 kB | 7.7 ms | 600 ms | 230 ms |
+| 1,000 | 15.0 kB | 5.7 ms | 600 ms | 230 ms |
+| 10,000 | 15.3 kB | 4.0 ms | 600 ms | 230 ms |
+
+In an earlier layout of 12 nodes, the control time doubled from 1,000 to 10,000 members. Half of it was `remoteSection.hasPublisher`, which read every member for each feed.
+It now remembers that it has found none. `Hub.updateDirectory` took 26% of that profile, and takes 4% of the present benchmark's.
+
+Copies of `global-town-hall.yaml` in `sim`, one run each, on its 56 nodes and seed. Nothing was tuned on them.
+
+| Members | Joins over; duration; faults | Admitted | First audio at p99 | Mean stall | Violations |
+|---|---|---|---|---|---|
+| 1,000 | Unchanged | All | 2,253 ms | **0.98%** | 0 |
+| 2,500 | 15 s; 35 s; the kill at 22 s | All | 2,519 ms | **1.95%** | **1** |
+
+The goal for the stall is 0.5%. Among 1,000, collapses of weak downlinks are 0.51 of it, and the start of tiles 0.27. The shorter runs weigh that start more.
+
+## What remains
+
+1. The violation, at db3da097: participant 1672 was shown a screen's keyframe captured at 22.795 s after a frame captured at 23.395 s, 2.8 s after the kill. It is not traced.
+2. The whole scenario, and any run in `load`. 1,000 members take 7 minutes on one core. No run has killed the writer of 10,000.
+3. The stall, and the rejoins without a fault: 7 among 1,000, and 6 among 2,500.
+4. The scenario has no chat, and the report has neither a message's delay nor a member's signalling. So those goals rest on the benchmark, and the media threads' CPU is not compared.
+5. A limit on the sum of a room's chat. Each member may send 50 messages a second, and each costs a delivery to every member.
+6. The fault search draws no audience, and the checker knows no promotion. `TestFaultsChangeNoViewOfAnAudience` covers both, and passes 40 seeds.
+7. A client's version stands still while only the audience changes. After 1,024 such changes, its next resume or takeover costs a snapshot of the listed members.
+8. `GET members` has no pages, and `GET rooms` no count of the audience.
