@@ -46,12 +46,24 @@ func (h *history) checkReplay() {
 			for _, member := range s.members {
 				actual[member.ID] = member
 			}
-			if members != nil {
+			if s.event.Call != nil && s.event.Call.Status == 404 && version != 0 {
+				h.checkUnseenLeaves(members, s.event.Time)
+			} else if members != nil {
 				h.expect(RosterOrder, s.event.Time, maps.Equal(actual, members),
 					"version %d is %v, expected %v", version, actual, members)
 			}
 			members = actual
 		}
+	}
+}
+
+// checkUnseenLeaves: a room is not found after a loss only if its last known members had a cause to leave. No client
+// is left to see the timeout of one that has vanished, or that a backup has revived.
+func (h *history) checkUnseenLeaves(members map[uint32]record.Member, instant time.Duration) {
+	for _, member := range members {
+		h.expect(RosterOrder, instant, slices.ContainsFunc(h.listSessions(member.Identity), func(s *session) bool {
+			return s.memberID == member.ID && h.findLeaveCause(s, instant)
+		}), "the room is not found, although %+v had no cause to leave", member)
 	}
 }
 
