@@ -23,6 +23,10 @@ const restorationShare = 0.6
 // idleReportTime is just under the time without a frame after which a browser reports picture loss.
 const idleReportTime = 2500 * time.Millisecond
 
+// takeoverPairingDelay outlasts the 3 s in which a client finds that its gateway has failed with the previous owner.
+// A tile that moves meanwhile stays frozen until the slots message arrives. A longer one delays the speaker's lip sync.
+const takeoverPairingDelay = 4 * time.Second
+
 // view holds a receiver's tiles and the video slots that carry them.
 type view struct {
 	receiver *Receiver
@@ -210,7 +214,9 @@ func (v *view) GetSlotMember(index int) protocol.MemberID {
 // first. Each move waits for a keyframe, so no picture is interrupted unless there is no free slot.
 func (v *view) pairSpeaker() {
 	r := v.receiver
-	v.swap = slotSwap{}
+	if v.swap = (slotSwap{}); r.TakeoverTime != 0 && r.engine.Loop.Now().Sub(r.TakeoverTime) < takeoverPairingDelay {
+		return
+	}
 	id := protocol.Track{MemberID: r.room.Dominant, Source: protocol.SourceCamera}
 	index := slices.IndexFunc(v.tiles, func(t *tile) bool { return t.track.ID == id })
 	if index < 0 || v.tiles[index].slot == nil || v.tiles[index].track.Sender == nil {
