@@ -17,6 +17,8 @@ const (
 	// A stream with minDenseCount packets in a bin is on a link that needs at most maxOwnDelay for one of its frames.
 	minDenseCount = 45
 	maxOwnDelay   = 15 * time.Millisecond
+	// The first minJitterBinCount bins can all have the queue with which a session starts.
+	minJitterBinCount = 4
 	// maxBaselineError exceeds the errors of a send time and of the feedback's arrival time on a busy event loop.
 	maxBaselineError = 100 * time.Millisecond
 )
@@ -82,7 +84,7 @@ func (d *delayBaseline) recomputeBaseline() {
 		}
 	}
 	// A path that keeps the order of packets delays a dense stream by nearly its whole jitter, with little variation.
-	if isDense {
+	if isDense && d.binIndex >= minJitterBinCount {
 		jitter = max(jitter, lowestMean-d.minimum-maxOwnDelay)
 	}
 	d.margin = min(2*jitter+5*time.Millisecond, 100*time.Millisecond)
