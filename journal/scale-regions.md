@@ -13,3 +13,5 @@ The rehearsals have 20 nodes, to test the scripts, and 100, the smallest size at
 
 After the run of 400, a new question: was the false media fault its only feedback loop? 180 nodes on 255 machines answer that, since
 the machines' network keeps every path open up to that size, and the generators can have 550 participants each instead of 950.
+
+After the run of 180: does TCP's loss-based congestion control limit a store that spans regions? Five store members, with signalling-only joins, answer that.
