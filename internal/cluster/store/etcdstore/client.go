@@ -19,7 +19,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/store"
 )
 
-// requestTimeout bounds Execute on a local network, unless the store has a backlog. A write that was forwarded to a dead leader
+// requestTimeout bounds Execute on a local network. A write that was forwarded to a dead leader
 // gets no answer, so a shorter one recovers sooner, and fails more requests on a slow disk.
 const requestTimeout = 500 * time.Millisecond
 
@@ -114,21 +114,15 @@ func (c *Client) Run(transaction store.Transaction, timeout time.Duration) (stor
 }
 
 func (c *Client) sendRequest(request *pb.TxnRequest, timeout time.Duration, maxConnectionNumber uint64) (*pb.TxnResponse, error) {
-	deadline := time.Now().Add(timeout)
-	selectionCtx, cancelSelection := context.WithDeadline(c.ctx, deadline)
-	defer cancelSelection()
-	selected, err := c.selector.waitForSelection(selectionCtx)
+	ctx, cancel := context.WithTimeout(c.ctx, timeout)
+	defer cancel()
+	selected, err := c.selector.waitForSelection(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", store.ErrUnknownOutcome, err)
 	}
-	ctx, cancel := selected.endpoint.withProgressTimeout(c.ctx, deadline)
-	defer cancel()
 	response, err := selected.endpoint.kv.Txn(ctx, request, grpc.PerRPCCredentials(connectionCheck{selected.endpoint, maxConnectionNumber}))
 	if err != nil {
 		selected.reportFailure()
-		if ctx.Err() != nil && c.ctx.Err() == nil {
-			err = context.DeadlineExceeded
-		}
 		return nil, fmt.Errorf("%w: member %s: %w", store.ErrUnknownOutcome, selected.endpoint.address, err)
 	}
 	return response, nil

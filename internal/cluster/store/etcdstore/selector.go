@@ -52,7 +52,6 @@ type endpoint struct {
 	kv         pb.KVClient
 	// connectionNumber is that of its latest TCP connection.
 	connectionNumber atomic.Uint64
-	progress         progressMeter
 }
 
 // selection is the member that receives requests until one of them fails.
@@ -225,10 +224,9 @@ func (s *selector) probeMember(ctx context.Context, member *endpoint, margin tim
 	ctx, cancel := context.WithTimeout(ctx, s.getRequestTimeout()+margin)
 	defer cancel()
 	startTime := time.Now()
-	response, err := member.kv.Range(ctx, &pb.RangeRequest{Key: []byte(schema.ProbeKey), CountOnly: true})
+	_, err := member.kv.Range(ctx, &pb.RangeRequest{Key: []byte(schema.ProbeKey), CountOnly: true})
 	if err == nil {
 		s.readLatency.AddSample(time.Since(startTime))
-		member.progress.raftTerm.Store(response.Header.GetRaftTerm())
 	}
 	return err
 }
