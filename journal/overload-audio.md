@@ -50,5 +50,5 @@ Two intervals were better in overload, and worse below it. With 300 members on o
 
 Joins were refused at 70 to 80% of the survivors' limit, because each kept its reserve for a further failure. No reserve is kept now while every watched peer of a zone is lost: 18 and 24 refusals became none.
 
-The slow joins were those that tried the lost zone's gateway, which costs the SDK's timeout of 3 s. A second dial after 1 s took the p99 from 3.2 to 1.2 s (commit 367d0e6a, on the branch `detector-join-hedge`).
+The slow joins were those that tried the lost zone's gateway, which costs the SDK's timeout of 3 s. A second dial after 1 s took the p99 from 3.2 to 1.2 s (its commit was on a branch that has not been kept).
 It was dropped for the SDKs' race among gateway URLs, which does the same after 150 ms. A client with one URL still waits 3 s.

@@ -15,3 +15,59 @@ After the run of 400, a new question: was the false media fault its only feedbac
 the machines' network keeps every path open up to that size, and the generators can have 550 participants each instead of 950.
 
 After the run of 180: does TCP's loss-based congestion control limit a store that spans regions? Five store members, with signalling-only joins, answer that.
+
+## Method
+
+[docs/scale.md](../docs/scale.md) has the results. Each machine ran one process and injected its own faults from a fixed timeline, isolation by a packet filter on the product's ports.
+It also logged its stolen CPU time and its pauses, and sent every other machine an echo each 15 s, which measures the network apart from the product.
+The generators had no delay to any server, and added the distance themselves (`load --region-networks`), since a room cannot span generators.
+
+| Run | Commit | Core-hours | Finding |
+|---|---|---|---|
+| 20 nodes | e58860a0 | 13 | 1 and 2 |
+| 100 nodes | 98ff9cab, with the change of finding 3 | 59, and 26 for a start time that had passed when the files arrived | 4 |
+| 20 nodes, with sections | efddbb5d | 11 | 5 |
+| 400 nodes | 00459045 | 453 | 6 |
+| 180 nodes | 2568540a | 172 | 7 |
+| The store, twice | 2568540a | 15 | 8 |
+
+Only 500 machines were available, so the run of 400 had 77 generators instead of the 100 that I had planned. That was the wrong thing to cut: their networks saturated. Five of the 400 nodes never started, because their machines did not reach the first one.
+
+## Findings
+
+**1. Far standbys were uneven.** After the loss of Europe, four American nodes inherited 335 to 412 participants each, three got 55 to 119, and India none. Each node watched its three ring neighbors in another
+region, and the gaps of a hash ring are uneven. Neighbors now go by relative rank, and a node reports how many remote participants it backs. In `TestNodesShareTheLossOfARegionEvenly`, rooms for each node went from 0-33 to 9-15. The two parts were not measured apart.
+
+**2. A nearly full region replaced standbys without end:** 20 a second on six nodes, since a measured capacity varied between 300 and 400. A successor must now stay under 85%. There is no test for it, and no clean measurement: the next run had other machines.
+
+**3. Reports of silence grew with the square of the cluster.** `BenchmarkRegionLoss` sent 72,000 room names with 24 nodes a region, which extrapolates to 90 MB at full size. A report now names owners, and is paced by its size. Not measured again.
+
+**4. The nearest region took everything up to its limit.** America had 422 participants a node beside India's 181, and 4% of all audio was lost. Load now outweighs distance from 60% of capacity. With 180 nodes it was 353 and 233, on other machines.
+
+**5. An overloaded node stayed overloaded.** One with 464 participants dropped 17,000 packets a second for 70 s. Overload slows ICE restarts to four a second, and no room moved before they had ended.
+A slow machine also found no peer with 30% fewer participants. Both cases of `TestSlowNodeMovesItsExcessAfterATakeover` failed before, and now end in about 11 s.
+
+**6. Two clients could empty a node.** A node reported an unreachable port at the second client that reached only a standby, however many others worked. It then moved every room, even to full standbys.
+From 85 s a third of the generators lost or delayed packets. 42 nodes reported a fault in the next 10 s, and 96 in the following. The rooms took their bad clients along, nodes held up to 1,305 participants against a limit of 600,
+and gateways stopped answering. It had not recovered at the end. My first guess was the moves of finding 5; the logs showed a fault at the source of most moves.
+A finding now needs one more failed client for each 16 that work, and rooms with media move only to free capacity. `failed_clients_test.go` reproduces both halves.
+The run of 180 had four such reports and no cascade, but its generators were also far healthier, so it does not prove the fix.
+
+Not traced in the run of 400: 2,607 DTLS handshakes that failed on a signature (153 with 180 nodes), each followed by a new session; and one miss of promise 3.
+The violations of promise 2 that the reports list are packets too old for the checker's history of nonces. With 180 nodes they came only from the two generators whose echoes took up to 5 s. That suggests the network, and does not prove it.
+
+**7. The store's writes timed out for a minute after the region's loss,** at nearly every node, although its members had spare CPU and its database grew by 2 MB a second. The quorum then needed India, 200 ms away.
+Three rooms whose owner and standby had yielded to each other could not be claimed. The same sequence recovers at once in `controltest`. **Open.** Writes of that minute are claims and two or three changes of standbys for most rooms.
+
+**8. CUBIC cannot carry the surge between regions.** I guessed that it explained finding 7, but those machines use BBR. With CUBIC, 0.2% loss allows about 440 KB/s at 90 ms, and 21 to 27% of the surge was admitted in 40 s.
+
+| Option | Admitted | Verdict |
+|---|---|---|
+| BBR, by `deploy/systemd/steadycall.sysctl` | All | Chosen. An unprivileged process cannot select it for its sockets unless the host allows it. |
+| A request waits for up to 10 s while its member's revision rises in the same term | 30% | Reverted; it is the commit "Let a store request wait while its leader commits". It may still help finding 7, which has a smaller backlog. |
+| A bound on each node's writes in flight, with claims first | | Not built. A store with a backlog now commits writes that have timed out, and gets them again. This is the next thing to try. |
+
+## Not done
+
+- A valid run of 400, and a run of five nodes on the same machines for the comparison of gaps.
+- The loss of a region costs 92% of its clients an ICE restart, since their gap is near the watchdog's 0.9 s.

@@ -34,7 +34,7 @@ YAML
   echo "$directory/scenario.yaml"
 }
 
-# Runs load with NODE_COUNT nodes, each confined to its own CORE_COUNT cores.
+# Runs load with node_count nodes, each confined to its own core_count cores.
 run_pinned() {
   local label=$1 node_count=$2 core_count=$3 next_core=$first_core node_cores=()
   shift 3
