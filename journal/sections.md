@@ -60,7 +60,7 @@ Nine mutants each fail a test of that package: no relay rule, no wait for sectio
 
 ## Results
 
-One run each, in `sim` with `cluster.spreads_rooms: true`. Neither scenario has run in `load`.
+One run each, in `sim`, while a scenario key had to turn sections on.
 
 | Scenario | Admitted | Violations | Stall | Gaps at p99 | Rejoins |
 |---|---|---|---|---|---|
@@ -81,19 +81,72 @@ Failed schedules of `steadycall search`, on the same seeds:
 
 Seed 1150 of `--requests --extended` answered 404 after a rollback whose only witnesses were partitioned. Its room has one section, and it fails without `--spread` too. No other schedule gave a wrong roster, restriction or message.
 
-**So it stays off.** `control.Config.SpreadsRooms` turns it on. Real processes read `TESTBED_SECTION_SIZE`, which is `auto` or a size.
+So it stayed off, until the fixes below. Tests still force small sections with `cluster.section_size`, or `TESTBED_SECTION_SIZE` for real processes.
+
+## The misses of promise 3
+
+The guess was that clients' reports of silence counted against their own owners. That was wrong. In every traced schedule, a watermark had risen on evidence that did not hold across sections.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 2846, 10082, 20180 | An owner that had lost a speaker to a standby reported it as silent until its last packet. The other sections had never got the last 200 ms of that speech. | Interrupted speech is no silence. |
+| 5592 | A member followed a standby beyond a partition and changed its gateway. Its owner took that for a closed browser, and vouched for silence. On one node all members follow together. | Such a member stays expected. |
+| 6300, 510629, 740337, 820057 | A rejoin or a first session waived a section that was out, so a further failure of it started no term. | That counts as `WasSenderMissing`, and is not waived. The first half alone left 510629 and 820057. |
+| 11049, 20264, 20335, 510153 | Not traced. They pass since the fixes for rooms on one node and the takeover of sections across regions. | |
+
+**The checker had a hole.** It checked a receiver only if the fault hit that receiver's own node, so the listeners of a failed section were never checked.
+With them, `load` of `global-peak.yaml` had 11 violations in five faults, which the search's small rooms had not shown. Video resumed after 3.3 to 3.8 s without a rejoin:
+
+- The new owner's first keyframe came before the subscriptions from other regions. Each region then asked for another, and the third request is reserved, so the farthest waited for the limiter's 3.1 s.
+  A new owner now relays all cameras for a second, and replays that to each subscriber of its predecessor. A tile that still waits after 1 s gets the reserved request.
+- The watermark waited for a frame of each track, not for each tile. A section's restart now starts a term for video, as a takeover of the receiver's own section does. That deleted the special rule.
+
+Four rooms of 12 or 18 in three regions, with five faults in 62 s, in `sim`, seeds 1 to 4. The changes were measured only together, and on these seeds:
+
+| | Violations | Mean stall from failovers | Rejoins |
+|---|---|---|---|
+| Before | 10, 0, 0, 22 | 2.26, 1.90, 1.09, 2.51% | 10, 8, 4, 7 |
+| After | 0, 0, 0, 0 | 1.17, 1.29, 0.77, 1.51% | 5, 5, 0, 18 |
+
+The 18 came from a [double takeover](regional-sections.md#what-went-wrong), and are 5 since its fix.
+
+Misses of promise 3 in `steadycall search` with the stricter checker, on the same seeds. The first two rows led to the last fix, and the others are new.
+
+| Options, first seed, count | With `--spread` | Without |
+|---|---|---|
+| `--requests`, 800000, 1,000 | 1, in a room with one section | 0 |
+| `--requests --extended`, 810000, 800 | 7 | 4 |
+| `--requests`, 900000, 1,000 | 0 | 0 |
+| `--requests --extended`, 910000, 600 | 1 | 1 |
+| `--requests --regions`, 920000, 500 | Not run | 0, with a section in each region |
+
+Most follow a loss of the store together with most nodes, and are rejoins that take over 5 s. Two late rejoins remain: seed 810399, and 830055 with `--regions`, by 81 ms.
+
+Seed 910505 of `--spread --requests --extended` took a screen back in capture time, which breaks promise 2. The screen had stopped during a partition, and a mirror fetched its chain as that of an idle screen.
+That stopped the playing tiles, which then replayed it from its keyframe. Why the mirror lacked the chain is not traced.
+
+## Sections without clients
+
+| Case | Fix |
+|---|---|
+| The owner hangs and all its clients leave. No client answered the standby, so an end was pending for 3 s. | An empty feed, which standbys get while the owner is silent, tells them that none will. |
+| All holders and clients are lost. The members stayed listed until the cleanup's scan. | After five answered lookups, the writer has it claimed from holders that have exited or restarted. Silent ones still wait for the scan, as a room does. |
+
+## A meeting of 1,000 in `load`
+
+`load scenarios/large-meeting.yaml --seed 5101` on 32 AMD EPYC vCPUs, before the replay of keyframes. All 1,000 were admitted each time, in 17 sections, without a violation. No run had a planned move.
+
+| Run | Stall: worst 1%, mean | Gaps at p99: audio, video | Rejoins: all, without a fault | Participants a core |
+|---|---|---|---|---|
+| Invalid: the host was contended, and the generator fell behind | 3.23%, 0.48% | 524, 812 ms | 12, 9 | 239 |
+| Default | 2.91%, 0.39% | 482, 824 ms | 11, 5 | 260 |
+| `--workers 2` | 3.14%, 0.48% | 496, 1,062 ms | 4, 3 | 288 |
+
+The goals of 1.5% and 800 ms are missed. Of the 2.91, 2.28 are falls of the receivers' own downlinks and 0.48 the start of tiles.
 
 ## What remains
 
-1. **Promise 3 when nodes are cut off from each other but not from their clients.** A room on one node loses no media then, while sections lose each other. Every miss above with `--spread` follows a partition or an isolation. All these seeds need `--spread --requests`.
-   - The rejoin comes 7 to 420 ms late: seeds 2455, 2846, 10082, 11049 with `--extended`, 6300, and 20180 with `--regions`. The causes are not traced.
-   - No rejoin comes: seed 5592, and 20264 and 20335 with `--regions`. In 5592 each side took over the other's sections, so the call stayed split.
-     A client that misses another section's media reports silence, which also counts as evidence against its own owner. That may be why; it is not verified.
-2. The stall of weak downlinks in `large-meeting.yaml`, and both scenarios in `load`.
-3. Convergence with `--regions`, which fails about as often without sections. In seed 520288 of `--spread --regions`, standbys still changed at the run's end, after moves between regions.
-4. Turning it on: set `SpreadsRooms` in `internal/sfu` and `sim`, and remove the variable and the scenario key. Document the sizes in `docs/placement.md`, and `sections` of `GET rooms` in `docs/server-api.md`.
-   The status page lists every section's holders, but no browser test checks that.
-5. An end or removal is pending for about 3 s if a section's owner hangs and all its clients then leave, since no standby takes a section without clients.
-6. A section that has lost all its holders and all its clients waits for the cleanup's scan, 1 to 2 minutes, before its members time out.
-7. For a section in each region: only `Hub.fitsOneSection` keeps a small room whole, and the rest already follows regions.
-8. For 10,000 members: sections open only on the writer's 8 to 20 watched peers and 3 in each other region, one at a time. The writer and its standbys also hold every member.
+1. The stall of weak downlinks in `large-meeting.yaml`, which is that of [any room](collapse-tail.md).
+2. The relay has no congestion control, so a saturated link between regions loses packets of every room.
+3. The report's failover gaps cover only the receivers on the failed node. The other sections' listeners are checked, and count in the stall, but have no gap figure.
+4. For 10,000 members: sections open only on the writer's 8 to 20 watched peers and 3 in each other region, one at a time in each region. The writer and its standbys also hold every member.
