@@ -35,6 +35,7 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 
 - [Shortening the store's pauses](store-failover.md)
 - [A store member never resumes its Raft identity](store-recovery.md)
+- [Verifying a restart of the whole store](store-restarts.md)
 - [Recovering the store by lineage](store-lineage.md) \*
 
 ## Failover
@@ -53,6 +54,7 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [Why a busy node looked hung](cascades.md) \*
 - [A room stays whole when a zone is cut off](zone-partitions.md) \*
 - [The rare misses of promise 3](rare-misses.md) \*
+- [The common causes of late rejoins](promise-3-causes.md)
 - [From the join to the first audio](session-setup.md) \*
 - [Media paths: ICE roles, TCP and TLS](media-paths.md)
 
@@ -101,12 +103,17 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [Promise 3 in rooms that span nodes](room-sections-failover.md) \*
 - [Reviewing rooms that span nodes](room-sections-review.md) \*
 - [The peak on 400 nodes](scale.md) \*
+- [The peak on 400 machines in three regions](scale-regions.md), and [the earlier figures](scale-figures.md)
+- [One compression for each broadcast](shared-frames.md)
 - [Comparing cost with LiveKit](livekit-comparison.md)
 - [What the correctness fixes cost](cost-of-the-fixes.md)
 
 ## Features
 
 - [Host commands, removals, and updates without the store](host-rights.md) \*
+- [Lock, rights, blocks, hands, attributes and the waiting room](moderation.md)
+- [A record of each call](call-records.md)
+- [The sound of a screen, and the return after a sleep](screen-audio.md)
 - [A quality record for each call](quality-records.md) \*
 
 ## Testbed
