@@ -2,7 +2,7 @@
 
 ## Problem and method
 
-At ed375955, 12 of 47,001 plain schedules missed promise 3, against 6 in the release. Most reports named a sender who was rejoining, which turned out to be a symptom of four unrelated causes.
+At ed375955, 12 of 47,001 plain schedules missed promise 3, against 6 in the release. Most reports named a sender who was rejoining, which turned out to be a symptom of several unrelated causes.
 Each seed was traced with the node's watermarks. A fix was judged on 16 to 60 variants of its seed, with each fault moved by up to 30 ms, since any change shifts the timing.
 Further findings came from about 200,000 seeds from 92000000, of which only those with three faults of nodes ran, and only until 7 s after the last.
 
@@ -58,4 +58,18 @@ Such a move now waits for those joins, and none of the 958 rejoined. With a sect
 
 ## The final search
 
-The seeds were fixed before the run: 100,000 plain schedules from 94000001, at commit c0c74fe5. The first 5,000 had passed at b17c7dd6.
+The seeds were fixed before the run: 100,000 plain schedules from 94000001, at commit c0c74fe5. Only the first 77,500 ran, for lack of time.
+
+| Result | Schedules |
+|---|---|
+| Every holder is lost, and the store waits for an absent member | 13 |
+| The whole cluster restarts, and the store's verification waits for an absent node. That wait is new since ed375955. | 11 |
+| Any other miss of promise 3 | 0 |
+| Promise 2: seed 94060198 shows a fallback slot's frame 33 ms older than the one before. Not traced; 2 of 40 variants fail at ed375955, and 8 now. | 1 |
+
+The misses were classified by their logs: each room was claimed within 0.4 s of the absent node's return, or within 2.7 s of the store member's. So the total, 1 in 3,200, is **no better** than the 1 in 3,900 at ed375955.
+
+An earlier start on this range, at b17c7dd6, found seed 94005397, which passes at c0c74fe5 only by its timing. A joiner's first handshake ended at an owner whose proofs had just lapsed, and counted as the rejoin that waives them.
+Such a session is now dated by its offer too: 121 of 200 variants failed before, and none after. That fix followed the search's commit.
+
+The extended seeds 82002662 and 82002728 wait for the store in the same way. In 82001797 a node with a media fault has no client to test, which is a known issue.
