@@ -2,7 +2,7 @@
 
 ## Problem
 
-A core carried about 295 participants of `peak.yaml`, and the goal is 480. **It is still missed: the changes below gain 5 to 9%, and the last of them returns about 2%.**
+A core carried about 295 participants of `peak.yaml`, and the goal is 480. **It is still missed: the changes below gain 5 to 9%.**
 [media-cost.md](media-cost.md) has the earlier rounds. The tables that docs/performance.md has dropped are in that page at ed375955.
 
 ## Method
@@ -66,19 +66,20 @@ A tick that grows with the load was not built: a saturated worker does not sleep
 
 ## Tick phases
 
-A late tick used to move its participant's phase, so a worker's ticks merged into bursts. Paired, on two nodes of one core each:
+A late tick moves its participant's phase, so a worker's ticks merge into bursts. Paired, on two nodes of one core each:
 
 | Use of the core | Variant | p99 in the node, ms | Shedding level | Participants a core |
 |---|---|---|---|---|
-| About 65% | Moving phases | 12.1, 5.9, 5.9 | 0 | 311, 336, 352 |
+| About 65% | **Moving phases** | 12.1, 5.9, 5.9 | 0 | 311, 336, 352 |
 | | The same with `GOGC=off` | 9.3, 5.7, 5.5 | 0 | 312, 337, 350 |
-| | **Fixed phases** | 9.4, 5.7, 5.5 | 0 | 308, 338, 343 |
-| Over 90% | Moving phases | 110, 96, 99 | 0.86, 0.72, 0.42 | |
+| | Fixed phases | 9.4, 5.7, 5.5 | 0 | 308, 338, 343 |
+| Over 90% | **Moving phases** | 110, 96, 99 | 0.86, 0.72, 0.42 | |
 | | The same with `GOGC=off` | 93, 31, 66 | 0.82, 0.27, 0.35 | |
-| | **Fixed phases** | 37, 60, 49 | 0.13, 0.38, 0.27 | |
+| | Fixed phases | 37, 60, 49 | 0.13, 0.38, 0.27 | |
 
-The first form let a tick follow a late one after 10 ms. An overloaded worker then ticked more often than before, and `TestSuddenOverloadOfEveryNodeCostsNoAudio` lost 1.2% of
-the audio instead of 0.4%. The gap is now 30 ms. One phase for a whole room gained nothing.
+Fixed phases were reverted ("Keep the phase of a late tick" in the history). With them `TestSuddenOverloadOfEveryNodeCostsNoAudio` lost 1.2% of the audio instead of 0.4%.
+We blamed the extra ticks of an overloaded worker, but skipping a tick within 30 ms of a late one, as in the table, still lost 1.1% instead of 0.7%. The cause was not traced.
+One phase for a whole room gained nothing.
 
 A participant allocates 18 KB a second with two standbys. No site has over 12% of that, so collections were left alone.
 
