@@ -122,8 +122,9 @@ Misses of promise 3 in `steadycall search` with the stricter checker, on the sam
 
 Most follow a loss of the store together with most nodes, and are rejoins that take over 5 s. Two late rejoins remain: seed 810399, and 830055 with `--regions`, by 81 ms.
 
-Seed 910505 of `--spread --requests --extended` took a screen back in capture time, which breaks promise 2. The screen had stopped during a partition, and a mirror fetched its chain as that of an idle screen.
-That stopped the playing tiles, which then replayed it from its keyframe. Why the mirror lacked the chain is not traced.
+Seed 910505 of `--spread --requests --extended` took a screen back in capture time, which breaks promise 2. The screen had stopped, and a mirror fetched its chain as that of an idle screen.
+That stopped the playing tiles, which then replayed it from its keyframe. The mirror lacked nothing: it compared its last picture with the stream's highest timestamp, which sender reports advance too.
+So any idle screen would have done that in a room that spans nodes. The sender's state now has the timestamp of its latest picture.
 
 ## Sections without clients
 

@@ -43,6 +43,8 @@ type streamState struct {
 	// firstTimestamp and firstPacketTime are those of a video stream, whose first packet can precede its relaying.
 	firstTimestamp  uint32
 	firstPacketTime eventloop.Time
+	// latestTimestamp is that of a screen's latest picture, or 0 if that is unknown.
+	latestTimestamp uint32
 }
 
 // GetSenderState returns a copy that any thread may read.
@@ -61,6 +63,9 @@ func (u *Uplink) GetSenderState(sessionID uint64) *SenderState {
 			copied.clock = stream.Clock
 			copied.clock.Sender = nil
 			copied.firstTimestamp, copied.firstPacketTime = stream.firstTimestamp, stream.firstPacketTime
+			if copied.MediaIndex == profile.ScreenIndex {
+				copied.latestTimestamp = u.streams[1][copied.Layer].latestTimestamp
+			}
 		}
 	}
 	return state
@@ -136,6 +141,9 @@ func (m *Mirror) SetState(state *SenderState) {
 		}
 		if stream := u.getStream(u.findBinding(copied.SSRC)); stream != nil {
 			stream.Clock.Follow(copied.clock)
+			if copied.MediaIndex == profile.ScreenIndex && copied.Layer == 0 && !copied.IsRTX {
+				u.tracks[1].originTimestamp = copied.latestTimestamp
+			}
 			if stream.firstPacketTime == 0 && copied.firstPacketTime != 0 && !isAudioIndex(copied.MediaIndex) {
 				u.streams[copied.MediaIndex-profile.CameraIndex][copied.Layer].recordFirstPacket(copied.firstPacketTime, copied.firstTimestamp)
 			}

@@ -22,9 +22,10 @@ func (t *Track) NeedsChain(now eventloop.Time) bool {
 		return false
 	}
 	// The sender's state shows a last picture that an outage of the relay has lost.
-	lowest, lastTimestamp := &t.Layers[0], t.Sender.streams[1][0].Clock.Timestamps.GetHighest()
-	isCopied := t.HasOldChain && lastTimestamp == t.copiedTimestamp
-	return !isCopied && (len(t.Cache.Frames) == 0 || lowest.IsBroken || lowest.position.Timestamp < lastTimestamp)
+	lowest := &t.Layers[0]
+	lacksLastPicture := t.originTimestamp != 0 && int32(t.originTimestamp-uint32(lowest.position.Timestamp)) > 0
+	isCopied := t.HasOldChain && t.originTimestamp == t.copiedTimestamp
+	return !isCopied && (len(t.Cache.Frames) == 0 || lowest.IsBroken || lacksLastPicture)
 }
 
 // silentAudience hides a track's frames from its tiles.
@@ -54,7 +55,7 @@ func (m *Mirror) FillScreenCache(packets [][]byte) {
 	}
 	idleTime := now.Add(-UnansweredScreenWait - 1)
 	screen.audience, screen.FrameTime, screen.PacketTime, screen.HasOldChain = audience, idleTime, idleTime, true
-	screen.copiedTimestamp = u.streams[1][0].Clock.Timestamps.GetHighest()
+	screen.copiedTimestamp = screen.originTimestamp
 	screen.updateLayers(now)
 	audience.HandleLayerChange()
 }

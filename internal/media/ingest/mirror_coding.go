@@ -48,6 +48,7 @@ func codeStream(c *coding.Coder, stream *streamState) {
 		stream.clock.Code(c)
 		coding.CodeInteger(c, &stream.firstTimestamp)
 		c.CodeTime(&stream.firstPacketTime)
+		coding.CodeInteger(c, &stream.latestTimestamp)
 	}
 }
 

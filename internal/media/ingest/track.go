@@ -65,9 +65,11 @@ type Track struct {
 	Cache       frames.Cache
 	// HasOldChain means that the cached chain is a copy, which a previous owner may have forwarded.
 	// copiedTimestamp is that of its last packet.
-	HasOldChain     bool
-	copiedTimestamp int64
-	sendDelay       sendDelay
+	HasOldChain bool
+	// originTimestamp is that of a mirrored screen's latest picture at its sender's node, or 0. copiedTimestamp was
+	// so for that copy. The stream's clock cannot tell, since sender reports advance it.
+	originTimestamp, copiedTimestamp uint32
+	sendDelay                        sendDelay
 
 	keyframes keyframe.Scheduler
 	// PrefetchTime is that of the latest PrefetchKeyframe, or 0.
