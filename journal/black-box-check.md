@@ -20,9 +20,14 @@ The author of `test/blackbox` wrote none of the control plane, and took the prom
 | generations | The generation changes exactly with a loss | failover.md |
 | data integrity, order, uniqueness, delivery, gap cause | Messages arrive unchanged, once and in one order at exactly their recipients. A gap or repeat needs a loss of the store together with the end of a node. | protocol.md, failover.md |
 | webhook integrity, delivery | Each change is posted, signed, under one ID. A loss of the store excuses the 2 minutes before it. | server-api.md |
+| setting durability | A read or join has each acknowledged lock, waiting room, right, block, hand, attribute and admission, also after the identity has joined again | hosts.md |
+| admission | A lock refuses exactly the new identities, and a waiting room makes exactly those wait | hosts.md |
+| guest isolation | A waiting guest receives only its own entry, and reaches nobody | hosts.md |
+| audio delivery | After the last fault, the talkers hear each other, also across sections | placement.md |
 | progress | Every request ends within 100 s, no process crashes, and no client must give up | |
 
-Not checked: video, promises 2 to 4, admission, the voiding of resume tokens, any expiry, `retire`, `accept-earlier-tokens`, rights, rooms that span nodes, and regions.
+Not checked: video, promises 2 to 4, capacity, the voiding of resume tokens, any expiry, `retire`, `accept-earlier-tokens`, the commands for all members, invitations, the `data` right, the audience, and regions.
+The data checks cover the server API's messages, and the enforcement check covers blocks and demotions.
 A kill is not a power loss: unsynced writes survive. With a loss of the store every 30 s or so, a full round excuses most lost webhooks; run the other faults alone to test their delivery strictly.
 
 ## Design
@@ -36,7 +41,7 @@ A kill is not a power loss: unsynced writes survive. With a loss of the store ev
 
 ## It can fail
 
-Besides 24 alterations in `checker_test.go`, one scratch build had four seeded faults (seed 7, six partitions):
+Besides 38 alterations of two saved records, one scratch build had four seeded faults (seed 7, six partitions):
 
 | Seeded fault | Violations |
 |---|---|
@@ -59,6 +64,12 @@ Every run is listed. All shared four cores with other jobs. "Overlaps" is `-faul
 | f3bee7e9 | 1004, 43 faults | No violation in 7,824 confirmed joins and resumes, 185,771 due deliveries and 955 stored mutes, removals and ends, 28 of them with status 202 |
 | 2770c945, with `--sfu.data-bytes-per-second=10000` | 1005, 17 faults without a loss | No violation, no gap, and all 4,696 webhooks. How many texts exceeded the budget was not measured. |
 | 385e50d2, the last code of its session | 1006, 43 faults | **Exit status 1: 76 violations of "data gap cause".** None of the other 21 checks failed, in 8,514 confirmed joins and resumes and 190,267 due deliveries. It was not run again. |
+| 5339493d | 1006, 43 faults | No violation in 8,187 confirmed joins and resumes. All 95 gaps followed the restore, with 27 missing messages. |
+| With hosts, from here on | 2001, three faults, sections of 2 | No violation |
+| About f61f9b6a | 2002, 44 faults, sections of 3 | **1 violation, by the checker** (below). Two needless gaps at a sender that was attached at the loss. |
+| With the fix for the server API | 2003, 44 faults | **1 violation, by the checker** |
+| 8974df03 | 2004, 32 faults of eight kinds, sections of 2 | No violation and no gap. The busy machine caused 705 `no-capacity` refusals. |
+| 6769b6c5 | 2005, 44 faults, sections of 3 | **2 violations of progress:** two paused nodes got `SIGHUP` as the shell that had started the run exited. Keep that shell open. |
 
 The checker was wrong once. In the first run of seed 1003 it also reported ended rooms that answered 404 after their last copy had been destroyed. It now requires only that such a room stays empty.
 
@@ -68,3 +79,17 @@ The 76 notices are three events in three rooms, 9 s and 43 s after `wipe-store-k
 No message was missing. A sender had timed out before it showed its position.
 
 The first proposal was to let the checker allow that gap. The [product was fixed](bugs/false-gap-at-absent-sender.md) instead, and the checker is unchanged.
+
+## Hosts and sections
+
+Four hosted meetings run at a time. Each setting is a register: a read may show any value whose write was not replaced, for certain, before the read began.
+`-section-size` divides every room, and just under half of the faults aim at a further section.
+
+The checker was wrong twice more, and both records pass since its corrections.
+
+| Seed | Report | Cause | Correction |
+|---|---|---|---|
+| 2002 | A guest lacked a message. | The restored backup preceded its admission, so it waited again. | Only a destruction may undo an admission, and messages are due from the next one. |
+| 2003 | A room was not found, although its last known version had a member. | A backup had revived that member, and no client was left to see its timeout. | Each such member needs a cause to leave. |
+
+Reading the first led to two [silent losses](bugs/false-gap-at-absent-sender.md#review-senders-that-have-no-position), which no run had shown.

@@ -139,3 +139,62 @@ Two are new: a shown frame must have been decoded, and must not go back in captu
 - The race knows which gateways answer, and its first attempt has every gateway as a rival, where the SDKs have 15.
 
 The fallback's size, bitrate and frame rate equal those of `web/sdk/encodings.js`, and the playout is the Go SDK's own code.
+
+# Review of the changes since ed375955
+
+A fourth reviewer, who wrote none of them, read each hunk that removes or changes a line of an existing test, checker, scenario, simulator or load generator, up to commit 22e6a152.
+It did not read the new tests. Its own changes, named below, have no second reader.
+
+## Restored
+
+| Code | Weakness | Now |
+|---|---|---|
+| The failover's video gap (above) | An unshown frame ended it. | It ends when the tile shows a later picture, so it includes the playout delay, which 59a92dc7's did not. `first_video` does too. |
+| Video delay (above) | It omitted sharp frames that were not shown. | It has every sharp frame, and the shown fallback frames. The others would lower it. |
+| `TestKeyframeAfterQueuedFirstReportsIsOlderThanFrameBeforeThem`, `TestLateFirstKeyframeOfALayerIsOlderThanTheOtherLayersSecond`, the link "slow uplink" (unlisted) | 77dac500 overwrote the first two, and deleted the third. | All three pass. |
+
+The same run of `sim scenarios/peak.yaml --scale 0.25`, at 5339493d:
+
+| | Earlier rules | Restored rules |
+|---|---|---|
+| Video gap, p50 / p99 / longest, ms | 327 / 718 / 740 | 528 / 940 / 1,286 |
+| Delay p95 on weak links, ms | 265 | 275 |
+
+The stricter gap added no miss to 1,900 schedules of `search --extended`, and two to 600 with `--requests` (from seed 8820001).
+
+- **8820238, fixed.** A zone crashed with the owner and a client's gateway. The successor moved a tile to another slot for lip sync, and the `slots` message came 3 s late.
+  The tile was frozen while its frames were decoded, so the watchdog saw nothing either. No tile now moves for 4 s after a takeover. The gap falls from 3,272 to 1,363 ms.
+  With three zone crashes in a minute, the speakers' frames in a paired slot fall from 77.5 to 76.2%. A move during the loss of a gateway alone can still freeze a tile.
+- **8820155, open** (`picture-shown-late-after-senders-rejoin.yaml`).
+
+## Eased, and not restored
+
+| Change | Verdict |
+|---|---|
+| b13ac93a: a simulated watch retries within 2.4 s of a partition's end, in place of 10 s | The model follows a measurement of the real client, and its 5 s timeout. Two open findings pass with this commit, so their passing is not only a gain of the product. Searches before and after it do not compare. |
+| The simulated operator also retires dead nodes after an unverified restart of the store | It follows [the product](store-restarts.md). The search therefore hides a wait that is new, and that lasts until a real operator acts. |
+| `TestPartitionBetweenRegionsMovesNoRoom` is replaced | Rooms on one side keep the old assertion. Rooms that span the partition now lose up to 1 s of audio, and lost none on one node. |
+| `experiments/regions.test.js` limits only the video gap of a client whose own section survives | Its audio has no new epoch to measure from. Only the simulator checks that gap. |
+
+## Accepted
+
+| Change | Reason |
+|---|---|
+| c4ad3dae, the checker's listeners of other sections, blocks in the search, the convergence check | Each is stricter. |
+| The roster checker lets a client skip the changes of the audience | Only in rooms that have one, and seeing such a change is a violation. |
+| `TestRoomMovesToItsMembersWithoutARejoin` runs with the relays blocked | Only then does such a room have one section. |
+| The test of a picture loss after a takeover; the unplugged speaker; sound in a share | Each follows a change of the product, and checks as much or more. |
+| The values of `TestSpeakerStaysSharpDuringASecondVoice` and `TestPackRunnersUsesFewestThreads` | They follow new thresholds. |
+| Five open findings have moved to the fixed ones | Their files are unchanged. |
+
+**The synthetic client** changed only through the Go SDK. Its two gains have JavaScript twins with the same rule and limit: the dating of a paused tile (a1e2dc40) and the earlier dial (136cc160).
+The partial answer of f37b1b60 is only in JavaScript.
+
+**A test that depended on the date.** `backup.Restore` read the real clock in simulated clusters, which start on 15 January 2027. From that day `TestRestoredBackupIssuesNoNumberAgain` would have failed,
+and until then no simulated restore voided a token. The tests now pass their clock.
+
+**The verification of a store restart** (6aa4bd75) was read for reordered results, repeated restarts and reports that overlap a waiting generation, without a finding.
+The black box now runs that fault on real processes. The review of the [data gaps](bugs/false-gap-at-absent-sender.md) found three silent losses.
+
+**Fuzzing,** 75 to 90 s each on one busy core, found nothing: attributes, partial answers, a host's messages (only 7,600 inputs), client and server messages, the uplink, the relay's messages and a worker's datagrams.
+`FuzzDecodeServerMessage` and `FuzzUplink` ended with "context deadline exceeded" at their time limit, and saved no input.

@@ -1,4 +1,4 @@
-# failover: participant 0 (early-0.0, varying) at 7.290s: after kill of node 11.0.0.0:10000, media was missing for 5.084s after the rejoin at 7.965s, over the limit of 5s; audio resumed at 13.095s and video at 13.594s; at 8.547s, 1 of 1 tiles were owed, and missing were: camera of 1 (paused false, resumed at 13.594s); the missing media was that of a sender who was rejoining
+# After the loss of the store and four nodes, a picture is shown 5.084 s after the rejoin, over the limit of 5 s.
 seed: 8820155
 duration: 33s
 cluster: {sfu_nodes: 3, zones: 3, node_max_participants: 0}
