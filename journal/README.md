@@ -68,6 +68,7 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [A stall budget for large grids](stall-budget.md)
 - [The worst 1%: what a collapse of the downlink costs](collapse-tail.md)
 - [Picture changes, the speaker's picture, underruns and audio loss](picture-changes.md)
+- [Time at 90p, and the limits of the goals for the peak](sharp-time.md)
 - [Smoothness on links other than the peak's](other-links.md) \*
 - [The downlink estimator](estimator.md)
 - [Delay spikes, fades and collapsing uplinks](delay-spikes.md) \*
@@ -93,6 +94,7 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 ## Cost and scale
 
 - [CPU cost of forwarding](media-cost.md) \*
+- [The cost of the peak mix](peak-mix-cost.md)
 - [A worker that is out of CPU](overload.md)
 - [Audio keeps its CPU to the last](overload-audio.md)
 - [Assigning sessions to workers](room-partitions.md)
