@@ -45,6 +45,8 @@ type Member struct {
 	stalledSessionTime eventloop.Time
 	// departureTime is when its media stopped, if a node beyond a partition could then have taken the room, and otherwise 0.
 	departureTime eventloop.Time
+	// mayHaveJoinedPredecessor means that it closed its latest connection while the previous owner could run beyond a partition.
+	mayHaveJoinedPredecessor bool
 }
 
 func (m *Member) isAttached() bool { return m.entry.GetConnection() != nil }
@@ -121,6 +123,7 @@ func (m *Member) HandleReturn() {
 
 // HandleDetach implements room.Media.
 func (m *Member) HandleDetach() {
+	m.mayHaveJoinedPredecessor = m.section.takeover.PreviousOwner != "" && m.section.service.Cluster.MayBePartitioned()
 	if current := m.getSession(); current != nil && current.GetWithheldReplica() != nil {
 		m.HandleReplica(current.GetWithheldReplica())
 	}

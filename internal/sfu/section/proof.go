@@ -243,7 +243,8 @@ func (m *Member) hasOwnOutage() bool {
 func (m *Member) isMediaExpected() bool {
 	state, replica := m.state, m.state.Session.Replica
 	isOffline := replica != nil && replica.Media.IsOffline && !m.section.service.MediaPath.IsSilent()
-	isClosed := state.HasClosedConnection && !m.mayHaveLeftOtherSections() && (m.getSession() == nil || isOffline) &&
+	isClosed := state.HasClosedConnection && !m.mayHaveLeftOtherSections() && !m.mayHaveJoinedPredecessor &&
+		(m.getSession() == nil || isOffline) &&
 		(m.negotiator.GetConnectTime() != 0 || !m.negotiator.WasConnectingAtTakeover())
 	isNew := m.entry.HasJoinedThisOwner() && m.negotiator.GetConnectTime() == 0
 	return !isNew && !isClosed && !state.IsLeaving && !state.Record.IsSignallingOnly
