@@ -1,4 +1,4 @@
-> Commit a0b6490 has the code of this entry. That code is not in the product.
+> Commit a0b6490 has the code of this entry. [tail.md](tail.md) says what the product has of it.
 
 # Smoothness on links other than the peak's
 
