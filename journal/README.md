@@ -69,6 +69,8 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [The worst 1%: what a collapse of the downlink costs](collapse-tail.md)
 - [Picture changes, the speaker's picture, underruns and audio loss](picture-changes.md)
 - [Time at 90p, and the limits of the goals for the peak](sharp-time.md)
+- [One send path, and a joiner's first picture](one-send-path.md)
+- [Links and calls that the peak lacks](tail.md)
 - [Smoothness on links other than the peak's](other-links.md) \*
 - [The downlink estimator](estimator.md)
 - [Delay spikes, fades and collapsing uplinks](delay-spikes.md) \*
