@@ -124,7 +124,7 @@ func (r *Room) HandleFetchedPayloads() { r.loop.RunAfter(0, r.sendCommittedData)
 // requestDataWrite gives the room a turn in the budget, if its log needs one.
 func (r *Room) requestDataWrite() {
 	d, write, log := r.service.data, &r.data.write, r.data.log
-	if waitingBytes := log.GetUnstoredBytes(); d.getBudget().GetInlineBytes(waitingBytes)+write.reservedBytes < waitingBytes {
+	if r.isBeyondByteBudget() {
 		log.OfferPending()
 		r.holders.ScheduleCopies()
 	}
@@ -160,8 +160,18 @@ func (d *nodeData) startWrites() {
 	}
 }
 
-// getDataLimits lets an entry reference only what every holder of the staged header has acknowledged.
+// isBeyondByteBudget reports whether the room has more unstored messages than the budget allows now.
+func (r *Room) isBeyondByteBudget() bool {
+	waitingBytes := r.data.log.GetUnstoredBytes()
+	return r.service.data.getBudget().GetInlineBytes(waitingBytes)+r.data.write.reservedBytes < waitingBytes
+}
+
+// getDataLimits lets an entry reference only what every holder of the staged header has acknowledged. Within the byte
+// budget it allows no reference, even if the backlog needs several entries: a referenced text is lost with its holders.
 func (r *Room) getDataLimits(inlineBytes int) datalog.Limits {
+	if !r.isBeyondByteBudget() {
+		return datalog.Limits{InlineBytes: inlineBytes}
+	}
 	standbys, copiedIndex := r.holders.GetHolders()
 	holders := append([]roster.Grant{r.getGrant()}, standbys...)
 	return datalog.Limits{InlineBytes: inlineBytes, Holders: holders, CopiedIndex: copiedIndex}
@@ -178,8 +188,9 @@ func (r *Room) TakeMessageWrite() *roster.MessageWrite {
 		budget.CountRosterWrite()
 		maxBytes = datalog.MaxSharedEntryBytes
 	}
-	limits := r.getDataLimits(min(max(write.reservedBytes, budget.GetInlineBytes(log.GetUnstoredBytes())), maxBytes))
+	inlineBytes := min(max(write.reservedBytes, budget.GetInlineBytes(log.GetUnstoredBytes())), maxBytes)
 	write.isStaged, write.reservedBytes = false, 0
+	limits := r.getDataLimits(inlineBytes)
 	built := log.BuildWrite(r.loop.Now(), limits, func(id protocol.MemberID) bool { return id == 0 || r.members.Get(id) != nil })
 	if built == nil {
 		if !r.isClosed {
