@@ -15,7 +15,7 @@ are stored like any other, and cost the other clients nothing. Released SDKs mus
 These were compared on paper. The store, replication, sections and enforcement did not change, so promise 1 holds for the audience as for anyone.
 `roster.ToView` is the whole filter. A commit that concerns only the audience is sent to its own members, without a pass over the room.
 
-A released SDK sends `sync` at the gap, and gets a snapshot of the listed members. That needs no capability flag. Each round costs it about 22 of its 50 units a second,
+A released SDK sends `sync` at the gap, and gets a snapshot of the listed members. Each round costs it about 22 of its 50 units a second,
 so the snapshots are a second apart, and the heartbeat repeats a dropped `sync`. In one trial on real processes, the released Go SDK followed joins, leaves, a promotion and a demotion,
 as a listed member and as a viewer. The slowest change took 1.4 s. The released JavaScript SDK was read, not run.
 
@@ -45,14 +45,19 @@ Copies of `global-town-hall.yaml` in `sim`, one run each, on its 56 nodes and se
 |---|---|---|---|---|---|
 | 1,000 | Unchanged | All | 2,253 ms | **0.98%** | 0 |
 | 2,500 | 15 s; 35 s; the kill at 22 s | All | 2,519 ms | **1.95%** | **1** |
+| 10,000 | 30 s, twice the rate; 33 s; none | **9,816** | **3,225 ms** | **8.05%** | **2** |
 
 The goal for the stall is 0.5%. Among 1,000, collapses of weak downlinks are 0.51 of it, and the start of tiles 0.27. The shorter runs weigh that start more.
+
+The last run took 17 minutes and over 10 GB. In both of its violations a current SDK got a snapshot after fewer than 100 hidden changes. Every `sync` across such changes got one then,
+to save a capability flag, and I found no other path to it. A `sync` now says `acceptsRange`. The run was not repeated, and why those two clients synced is not traced.
 
 ## What remains
 
 1. The violation, at db3da097: participant 1672 was shown a screen's keyframe captured at 22.795 s after a frame captured at 23.395 s, 2.8 s after the kill. It is not traced.
-2. The whole scenario, and any run in `load`. 1,000 members take 7 minutes on one core. No run has killed the writer of 10,000.
-3. The stall, and the rejoins without a fault: 7 among 1,000, and 6 among 2,500.
+2. Capacity at 10,000: 184 were refused, and good links had 68% quality. Sections open only on the writer's watched peers, 3 in each other region, which is the likely cause.
+   Then the whole scenario, and any run of it in `load`. 1,000 members take 7 minutes on one core. No run has killed the writer of 10,000.
+3. The stall, and the rejoins without a fault: 7 among 1,000, 6 among 2,500, and 81 among 10,000.
 4. The scenario has no chat, and the report has neither a message's delay nor a member's signalling. So those goals rest on the benchmark, and the media threads' CPU is not compared.
 5. A limit on the sum of a room's chat. Each member may send 50 messages a second, and each costs a delivery to every member.
 6. The fault search draws no audience, and the checker knows no promotion. `TestFaultsChangeNoViewOfAnAudience` covers both, and passes 40 seeds.

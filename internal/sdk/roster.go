@@ -117,6 +117,6 @@ func (c *Client) handleMemberLeft(change protocol.RosterChange) {
 func (c *Client) requestMissingChanges(knownVersion uint64) {
 	if now := c.loop.Now(); knownVersion > c.roster.version && now >= c.roster.nextSyncTime {
 		c.roster.nextSyncTime = now.Add(syncInterval)
-		c.signalling.send(&protocol.ClientMessage{Sync: &protocol.Sync{RosterVersion: c.roster.version}})
+		c.signalling.send(&protocol.ClientMessage{Sync: &protocol.Sync{RosterVersion: c.roster.version, AcceptsRange: true}})
 	}
 }

@@ -60,7 +60,7 @@ func TestRosterGapIsFetchedAndDuplicatesAreSkipped(t *testing.T) {
 	f.receive(newChanges(3, 5))
 	f.receive(newChanges(6))
 	syncs := getSent(f, func(message *protocol.ClientMessage) *protocol.Sync { return message.Sync })
-	expectEqual(t, "syncs", "[{3}]", fmt.Sprint(syncs))
+	expectEqual(t, "syncs", "[{3 true}]", fmt.Sprint(syncs))
 	f.receive(newChanges(3, 4, 5, 6))
 	var versions []uint64
 	for _, event := range getEvents[RosterChanged](f) {

@@ -18,12 +18,12 @@ test('roster changes are delivered once and in order, and a gap is requested onc
   );
   roster.handleChanges(createChanges(1, 2));
   roster.handleChanges(createChanges(2, 5, 6));
-  assert.deepEqual(sent, [{ sync: { rosterVersion: 2 } }]);
+  assert.deepEqual(sent, [{ sync: { rosterVersion: 2, acceptsRange: true } }]);
   roster.handleChanges(createChanges(3, 4, 5, 6));
   roster.handleHeartbeat(6);
   roster.handleHeartbeat(7);
   assert.deepEqual(delivered, [1, 2, 3, 4, 5, 6]);
-  assert.deepEqual(sent.slice(1), [{ sync: { rosterVersion: 6 } }]);
+  assert.deepEqual(sent.slice(1), [{ sync: { rosterVersion: 6, acceptsRange: true } }]);
 });
 
 test('a data message is repeated until its echo', async () => {
@@ -81,5 +81,8 @@ test('a range skips the versions of the audience, but no missed change', () => {
   assert.equal(roster.handleChanges(createChanges(3, 5), { after: 0, through: 7 }), true);
   assert.equal(roster.handleChanges(createChanges(3, 5), { after: 0, through: 7 }), false);
   assert.equal(roster.handleChanges(createChanges(10), { after: 8, through: 10 }), false);
-  assert.deepEqual([delivered, roster.version, sent], [[3, 5], 7, [{ sync: { rosterVersion: 7 } }]]);
+  assert.deepEqual(
+    [delivered, roster.version, sent],
+    [[3, 5], 7, [{ sync: { rosterVersion: 7, acceptsRange: true } }]],
+  );
 });

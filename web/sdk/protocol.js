@@ -148,7 +148,7 @@ export const BEACON_STREAM_ID = 'beacon';
  * @property {Data} [data]
  * @property {Command} [command]
  * @property {{kind: string}} [reaction]
- * @property {{rosterVersion: number}} [sync]
+ * @property {{rosterVersion: number, acceptsRange?: boolean}} [sync]
  * @property {{rosterVersion: number, confirmed?: boolean, left?: boolean}} [applied]
  * @property {{token?: string, requestId?: string}} [leave]
  * @property {{ mediaSilent?: boolean, playback?: Playback }} [ping]

@@ -46,6 +46,6 @@ export class RosterSequencer {
 
   #requestSync() {
     this.#lastSyncVersion = this.version;
-    this.#send({ sync: { rosterVersion: this.version } });
+    this.#send({ sync: { rosterVersion: this.version, acceptsRange: true } });
   }
 }

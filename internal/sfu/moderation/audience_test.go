@@ -105,6 +105,17 @@ func TestAckHasAVersionThatItsClientReaches(t *testing.T) {
 	checkEqual(t, "the Ack's version", m.host.RosterVersion, m.host.AckVersion)
 }
 
+func TestSyncThatAcceptsARangeGetsNoSnapshot(t *testing.T) {
+	t.Parallel()
+	m := startMeeting(t, 0, 0)
+	m.startClient(setAudienceToken)
+	m.host.Members = nil
+	m.host.Send(protocol.ClientMessage{Sync: &protocol.Sync{RosterVersion: m.host.RosterVersion, AcceptsRange: true}})
+	m.Loop.RunFor(time.Second)
+	checkEqual(t, "the version", m.ReadRoster(room).Version, m.host.RosterVersion)
+	checkEqual(t, "the number of members from a snapshot", 0, len(m.host.Members))
+}
+
 func TestHostPagesAndSearchesTheAudience(t *testing.T) {
 	t.Parallel()
 	m := startMeeting(t, 0, 1)

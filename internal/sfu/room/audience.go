@@ -53,13 +53,13 @@ func (m *Member) getVisibleVersion() uint64 {
 	return max(m.room.audience.publicVersion, m.privateVersion)
 }
 
-// handleSync answers with a snapshot if the client has missed a private change, since it may not know RosterChanges.Range.
-func (m *Member) handleSync(version uint64) {
+// handleSync answers with a snapshot if the client has missed a private change, and does not accept a range.
+func (m *Member) handleSync(request *protocol.Sync) {
 	a, r := m.attachment, m.room
-	a.rosterVersion = version
+	a.rosterVersion = request.RosterVersion
 	var changes []roster.Change
-	if r.writer != nil {
-		changes, _ = r.writer.Committed.GetChanges(version)
+	if r.writer != nil && !request.AcceptsRange {
+		changes, _ = r.writer.Committed.GetChanges(request.RosterVersion)
 	}
 	switch now := r.loop.Now(); {
 	case len(changes) > maxReplayedChanges || !slices.ContainsFunc(changes, func(change roster.Change) bool { return change.IsPrivate() }):

@@ -214,7 +214,7 @@ func (m *Member) handleRequest(message *protocol.ClientMessage) {
 		m.media.End()
 		m.runAfterOwnData(func() { r.runAfterLoad(m.stageRequestedLeave) })
 	case message.Sync != nil:
-		m.handleSync(message.Sync.RosterVersion)
+		m.handleSync(message.Sync)
 	case message.Data != nil:
 		m.handleData(*message.Data)
 	case message.Reaction != nil:
