@@ -101,6 +101,8 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [Audio keeps its CPU to the last](overload-audio.md)
 - [Assigning sessions to workers](room-partitions.md)
 - [Placement by region](regions.md)
+- [A section in each region](regional-sections.md)
+- [An audience that other clients only count](audience.md)
 - [Rooms that span nodes: the control side](sections.md)
 - [The relay between sections](relay.md)
 - [Letting a room span nodes](room-sections.md) \*
