@@ -41,7 +41,7 @@ linters:
           files: ["**/internal/media/**", "!**/internal/media/forwarder/**", "!$test"]
           deny: [{pkg: github.com/curvato/steadycall/internal/media/forwarder, desc: nothing points back to a room or participant}]
         ingest:
-          files: ["**/internal/media/{capture,connection,frames,ingest,shedding,sizelimit,transmit}/**", "!$test"]
+          files: ["**/internal/media/{assembly,capture,connection,frames,ingest,shedding,sizelimit,transmit}/**", "!$test"]
           deny: [{pkg: github.com/curvato/steadycall/internal/media/egress, desc: a track knows its tiles only as an Audience}]
         transport:
           list-mode: lax

@@ -1,8 +1,8 @@
 package ingest
 
 import (
+	"github.com/curvato/steadycall/internal/media/assembly"
 	"github.com/curvato/steadycall/internal/media/connection"
-	"github.com/curvato/steadycall/internal/media/frames"
 	"github.com/curvato/steadycall/internal/media/red"
 	"github.com/curvato/steadycall/internal/media/rtppacket"
 	"github.com/curvato/steadycall/internal/media/transmit"
@@ -13,10 +13,7 @@ import (
 // Engine holds what the uplinks of one event loop share.
 type Engine struct {
 	*connection.Worker
-
-	Pool frames.Pool
-	// assemblies are unused.
-	assemblies []*assembly
+	assembly.Pools
 
 	// Scratch space, valid within one call.
 	packet    rtppacket.Packet

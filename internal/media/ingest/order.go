@@ -74,8 +74,8 @@ func (l *layer) findKeyframeRange(clock *capture.Clock, captureTime eventloop.Ti
 func (t *Track) IsKeyframeArrivingBetween(now eventloop.Time, layer int, sent, next frames.Position) bool {
 	stream := t.Layers[layer].stream
 	for index := range stream.assemblers {
-		for _, pending := range stream.assemblers[index].pending {
-			if key := pending.frame; key.IsKey && key.Layer == layer &&
+		for _, pending := range stream.assemblers[index].Pending {
+			if key := pending.Frame; key.IsKey && key.Layer == layer &&
 				t.IsKeyframeBefore(now, &stream.Clock, layer, key.Timestamp, next) && !t.IsKeyframeBefore(now, &stream.Clock, layer, key.Timestamp, sent) {
 				return true
 			}

@@ -23,7 +23,7 @@ func (s *VideoStream) PrefetchAssembly(stage int, endsFrame bool) {
 		}
 		return
 	}
-	pending := s.assemblers[len(s.assemblers)-1].pending
+	pending := s.assemblers[len(s.assemblers)-1].Pending
 	if stage == 1 {
 		prefetch.Slice(pending[:min(cap(pending), len(pending)+1)])
 		if endsFrame {
@@ -38,10 +38,10 @@ func (s *VideoStream) PrefetchAssembly(stage int, endsFrame bool) {
 	case 2:
 		prefetch.Object(latest)
 	case 3:
-		prefetch.Object(latest.frame)
-		prefetch.Slice(latest.parts)
+		prefetch.Object(latest.Frame)
+		prefetch.Slice(latest.Parts)
 	case 4:
-		prefetch.Spare(latest.frame.Data, frames.MaxPayloadSize)
+		prefetch.Spare(latest.Frame.Data, frames.MaxPayloadSize)
 	}
 }
 

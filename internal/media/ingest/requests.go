@@ -133,8 +133,8 @@ func (t *Track) isKeyframeArriving(now eventloop.Time) bool {
 			continue
 		}
 		for _, assembler := range layer.stream.assemblers {
-			for _, pending := range assembler.pending {
-				if f := pending.frame; pending.completionTime == 0 && (f.IsKey || !pending.hasFirst) && len(f.Data) > largeFrameSize {
+			for _, pending := range assembler.Pending {
+				if f := pending.Frame; pending.CompletionTime == 0 && (f.IsKey || !pending.HasFirst) && len(f.Data) > largeFrameSize {
 					return true
 				}
 			}

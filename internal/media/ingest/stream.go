@@ -3,6 +3,7 @@ package ingest
 import (
 	"time"
 
+	"github.com/curvato/steadycall/internal/media/assembly"
 	"github.com/curvato/steadycall/internal/media/capture"
 	videocodec "github.com/curvato/steadycall/internal/media/codec"
 	"github.com/curvato/steadycall/internal/media/fec"
@@ -73,7 +74,7 @@ type VideoStream struct {
 	payloadType uint8
 	codec       frames.Codec
 	// assemblers has one entry for each spatial layer seen, so that a loss in one does not hold up another.
-	assemblers []assembler
+	assemblers []assembly.Assembler
 	holdTimer  *eventloop.Timer
 	// fec exists once the sender has sent a repair packet.
 	fec *fec.Decoder
@@ -96,7 +97,7 @@ func newVideoStream(sender *Uplink, source *Track, layer int, ssrc uint32) *Vide
 	engine := sender.engine
 	stream := &VideoStream{
 		incomingStream: newIncomingStream(sender, ssrc, profile.VideoClockRate, time.Second),
-		sender:         sender, track: source, layer: layer, assemblers: []assembler{{engine: engine}},
+		sender:         sender, track: source, layer: layer, assemblers: []assembly.Assembler{assembly.NewAssembler(&engine.Pools)},
 	}
 	stream.holdTimer = engine.Loop.NewTimer(stream.releaseFrames)
 	return stream
@@ -109,7 +110,7 @@ func (s *VideoStream) close() {
 
 func (s *VideoStream) discardFrames() {
 	for index := range s.assemblers {
-		s.assemblers[index].discardFrames(len(s.assemblers[index].pending))
+		s.assemblers[index].DiscardFrames(len(s.assemblers[index].Pending))
 	}
 }
 
@@ -191,14 +192,14 @@ func (s *VideoStream) handleMedia(now eventloop.Time, packet *rtppacket.Packet) 
 	for index := range s.assemblers {
 		assembler := &s.assemblers[index]
 		if len(data) == 0 || index != s.info.Spatial {
-			assembler.addEmptyPacket(now, sequence)
-		} else if sequence > assembler.committedSequence {
+			assembler.AddEmptyPacket(now, sequence)
+		} else if sequence > assembler.CommittedSequence {
 			timestamp := s.Clock.HandlePacket(s.sender.GetSendTime(now), packet.Timestamp)
 			s.track.handlePacket(now, s, &s.info)
-			canRelease = assembler.addPacket(now, sequence, timestamp, &s.info, data) || canRelease
+			canRelease = assembler.AddPacket(now, sequence, timestamp, &s.info, data) || canRelease
 			if s.track.IsScreen() && s.track.isPublished {
-				s.track.handleScreenPacket(now, &s.info, assembler.isGrowingOldest(sequence))
-			} else if s.info.Layer > 0 && s.track.isPublished && assembler.isGrowingKeyframe(now, sequence) {
+				s.track.handleScreenPacket(now, &s.info, assembler.IsGrowingOldest(sequence))
+			} else if s.info.Layer > 0 && s.track.isPublished && assembler.IsGrowingKeyframe(now, sequence, maxKeyframeTransferTime) {
 				s.track.Layers[s.info.Layer].handleKeyframeGrowth(now)
 			}
 		}
@@ -244,7 +245,7 @@ func (s *VideoStream) parsePayload(packet *rtppacket.Packet, sequence int64) ([]
 	s.info = frames.PacketInfo{Info: frames.Info{Layer: s.layer}, DependencyDescriptor: packet.DependencyDescriptor}
 	data, err := s.codec.ParsePacket(packet, &s.info)
 	for err == nil && len(data) > 0 && len(s.assemblers) <= s.info.Spatial {
-		s.assemblers = append(s.assemblers, assembler{engine: engine})
+		s.assemblers = append(s.assemblers, assembly.NewAssembler(&engine.Pools))
 	}
 	return data, err
 }
@@ -257,8 +258,8 @@ func (s *VideoStream) releaseFrames() {
 	for index := range s.assemblers {
 		assembler := &s.assemblers[index]
 		s.releaseLayer(now, assembler)
-		if index == 0 || now.Sub(assembler.packetTime) < layerTimeout {
-			committedSequence = min(committedSequence, assembler.committedSequence)
+		if index == 0 || now.Sub(assembler.PacketTime) < layerTimeout {
+			committedSequence = min(committedSequence, assembler.CommittedSequence)
 		}
 	}
 	s.missing.DiscardBelow(committedSequence + 1)
@@ -267,36 +268,36 @@ func (s *VideoStream) releaseFrames() {
 // releaseLayer passes on each frame whose references have been passed on. It
 // waits for a missing frame while later ones depend on it, and otherwise for
 // maxHoldTime, after which it skips that frame for good.
-func (s *VideoStream) releaseLayer(now eventloop.Time, assembler *assembler) {
-	for index := 0; index < len(assembler.pending); index++ {
-		candidate := assembler.pending[index]
-		if candidate.completionTime == 0 {
+func (s *VideoStream) releaseLayer(now eventloop.Time, assembler *assembly.Assembler) {
+	for index := 0; index < len(assembler.Pending); index++ {
+		candidate := assembler.Pending[index]
+		if candidate.CompletionTime == 0 {
 			continue
 		}
-		isContiguous := assembler.isContiguous(candidate)
-		if !isContiguous && !candidate.frame.IsKey && candidate.frame.Timestamp-s.committedTimestamp > maxGapTicks {
+		isContiguous := assembler.IsContiguous(candidate)
+		if !isContiguous && !candidate.Frame.IsKey && candidate.Frame.Timestamp-s.committedTimestamp > maxGapTicks {
 			continue
 		}
-		result := s.codec.ResolveFrame(candidate.frame, isContiguous)
+		result := s.codec.ResolveFrame(candidate.Frame, isContiguous)
 		if !result.IsNext && !result.IsDecodable {
 			continue
 		}
-		if deadline := candidate.completionTime.Add(maxHoldTime); !result.IsNext && !candidate.frame.IsKey && !s.track.IsFallback() && now < deadline {
+		if deadline := candidate.CompletionTime.Add(maxHoldTime); !result.IsNext && !candidate.Frame.IsKey && !s.track.IsFallback() && now < deadline {
 			s.holdTimer.SetNoLaterThan(deadline)
 			return
 		}
-		if candidate.frame.IsKey && s.wasOvertakenBeforeTakeover(candidate) {
+		if candidate.Frame.IsKey && s.wasOvertakenBeforeTakeover(candidate) {
 			result.IsDecodable = false
-		} else if candidate.frame.IsKey && now < s.getKeyframeHoldDeadline(candidate) {
+		} else if candidate.Frame.IsKey && now < s.getKeyframeHoldDeadline(candidate) {
 			s.holdTimer.SetNoLaterThan(s.getKeyframeHoldDeadline(candidate))
 			continue
 		}
-		f := assembler.takeFrame(index)
+		f := assembler.TakeFrame(index)
 		index, s.committedTimestamp = -1, f.Timestamp
 		if !result.IsDecodable {
 			s.codec.CommitFrame(f, result)
 			s.track.handleUndecodableFrame(now, f)
-			assembler.engine.Pool.PutFrame(f)
+			s.sender.engine.Pool.PutFrame(f)
 			continue
 		}
 		f.ID, f.Clock, f.Codec = s.track.issueFrameID(), &s.Clock, s.codec
@@ -304,7 +305,7 @@ func (s *VideoStream) releaseLayer(now eventloop.Time, assembler *assembler) {
 		f.CaptureTime = min(max(s.Clock.GetCaptureTime(f.Timestamp), now.Add(-2*time.Second)), now)
 		s.codec.CommitFrame(f, result)
 		if f.Temporal == 0 {
-			s.baseFrames.addFrame(f.CaptureTime, assembler.committedSequence)
+			s.baseFrames.addFrame(f.CaptureTime, assembler.CommittedSequence)
 		}
 		s.track.handleFrame(now, f)
 	}

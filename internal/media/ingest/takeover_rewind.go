@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curvato/steadycall/internal/media/assembly"
 	"github.com/curvato/steadycall/internal/media/capture"
 	"github.com/curvato/steadycall/internal/media/connection"
 	"github.com/curvato/steadycall/internal/media/frames"
@@ -122,13 +123,13 @@ func (s *VideoStream) alignTimestamp(timestamp uint32) (ticks uint32, isKnown bo
 
 // wasOvertakenBeforeTakeover reports whether the previous owner may have forwarded later pictures of another layer than keyframe.
 // A layer that began after the keyframe did may only have been paused.
-func (s *VideoStream) wasOvertakenBeforeTakeover(keyframe *assembly) bool {
-	keyframeTicks, isKnown := s.alignTimestamp(uint32(keyframe.frame.Timestamp))
-	if !isKnown || keyframe.startTime.Sub(s.sender.client.TakeoverTime) > connection.RestorationTime {
+func (s *VideoStream) wasOvertakenBeforeTakeover(keyframe *assembly.PendingFrame) bool {
+	keyframeTicks, isKnown := s.alignTimestamp(uint32(keyframe.Frame.Timestamp))
+	if !isKnown || keyframe.StartTime.Sub(s.sender.client.TakeoverTime) > connection.RestorationTime {
 		return false
 	}
 	return slices.ContainsFunc(s.listSiblingStreams(), func(other *VideoStream) bool {
-		if other == nil || other == s || other.track.Layers[other.layer].stream != other || other.firstPacketTime == 0 || other.firstPacketTime > keyframe.startTime {
+		if other == nil || other == s || other.track.Layers[other.layer].stream != other || other.firstPacketTime == 0 || other.firstPacketTime > keyframe.StartTime {
 			return false
 		}
 		firstTicks, isKnown := other.alignTimestamp(other.firstTimestamp)
@@ -145,8 +146,8 @@ func (s *VideoStream) getOvertakingTolerance() int32 {
 
 // getKeyframeHoldDeadline returns until when keyframe waits, or 0. One that was encoded before the sender switched to this node waits until
 // the first packet of every other layer shows that it was not overtaken, or a later keyframe replaces it. An idle screen may send neither.
-func (s *VideoStream) getKeyframeHoldDeadline(keyframe *assembly) eventloop.Time {
-	keyframeTicks, isKnown := s.alignTimestamp(uint32(keyframe.frame.Timestamp))
+func (s *VideoStream) getKeyframeHoldDeadline(keyframe *assembly.PendingFrame) eventloop.Time {
+	keyframeTicks, isKnown := s.alignTimestamp(uint32(keyframe.Frame.Timestamp))
 	if !isKnown || int32(s.sender.inheritedClocks.switchTicks-keyframeTicks) <= overtakingTolerance {
 		return 0
 	}

@@ -2,7 +2,6 @@
 package fileutil
 
 import (
-	"crypto/rand"
 	"errors"
 	"os"
 	"path/filepath"
@@ -20,18 +19,6 @@ func WriteNewFile(path string, content []byte, mode os.FileMode) error {
 	_, err = file.Write(content)
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(path))
-	}
-	return nil
-}
-
-// ReplaceFile is WriteNewFile that replaces any file at path, atomically.
-func ReplaceFile(path string, content []byte, mode os.FileMode) error {
-	temporaryPath := path + "." + rand.Text()
-	if err := WriteNewFile(temporaryPath, content, mode); err != nil {
-		return err
-	}
-	if err := os.Rename(temporaryPath, path); err != nil {
-		return errors.Join(err, os.Remove(temporaryPath))
 	}
 	return nil
 }
