@@ -199,7 +199,8 @@ func (s *Section) HandleUnreplicatedMember(id protocol.MemberID, isResuming bool
 // detectOwnOutage sets HasOwnOutage, which outlasts the member's session and this owner.
 func (m *Member) detectOwnOutage() {
 	current, state := m.getSession(), &m.section.beaconProof
-	if m.state.HasOwnOutage || current == nil || m.section.service.MediaPath.IsSilent() {
+	if m.state.HasOwnOutage || current == nil || m.section.service.MediaPath.IsSilent() ||
+		m.state.HasClosedConnection && m.mayHaveJoinedPredecessor {
 		return
 	}
 	var outage beacon.Term
