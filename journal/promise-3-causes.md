@@ -73,3 +73,16 @@ An earlier start on this range, at b17c7dd6, found seed 94005397, which passes a
 Such a session is now dated by its offer too: 121 of 200 variants failed before, and none after. That fix followed the search's commit.
 
 The extended seeds 82002662 and 82002728 wait for the store in the same way. In 82001797 a node with a media fault has no client to test, which is a known issue.
+
+## A sender at the previous owner
+
+In `--requests` seed 18, a partition left two members with the previous owner. The third moved to the new owner, missed them, and went back through the cut-off gateway. When the partition ended, the two moved at once,
+and the third needed a new session. Their watermarks rose meanwhile, so they had a gap of up to 1.6 s and no rejoin. Commit 2e18ea1a only shifted the timing.
+
+| The new owner | Fix | Gain |
+|---|---|---|
+| Took that sender for a closed browser | A connection that closes in a possible partition, after an unplanned takeover, proves nothing | 15 of 60 durations of the partition failed before, and none with this alone |
+| Took its unanswered checks for an outage of its own link | The same condition | The 2 failures that remained in up to 1,100 variants of the speakers' turns |
+| May confirm the watermarks with a term in which it had heard that sender | The term starts again for a receiver that moves over 900 ms late without a rejoin | None measured, alone or with the others |
+
+The third row comes from reading the code. In this seed the new owner probably has no other input, which restarts its term anyway; a node with further clients would keep it.
