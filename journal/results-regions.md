@@ -46,4 +46,41 @@ The first baseline run waited 242 s for the host's CPUs, and the others under 3 
 Both stall goals are missed: 7.3% against 2.5%, and 0.58 of the baseline's median against a third. The smaller, longer runs of regions.md gave 4.2 to 4.5%.
 Of the 7.3 points, 4.1 to 4.2 are falls of the downlink's rate and about 1 is the start of tiles. A short run probably raises the worst 1%, since one fall weighs more.
 
-Not measured: the full 300 s, delays within and across regions apart, the round trip to the store that the goal for first audio needs, and `region-loss.yaml`.
+Not measured: the full 300 s, delays within and across regions apart, and the round trip to the store that the goal for first audio needs.
+
+## The loss of a region, with sections
+
+`load scenarios/region-loss.yaml --duration 105s --seed 8523`, a new seed, with the code of 7ad874ad: 1,098 participants, and `eu` away from 50 to 95 s.
+The runs alternated with those of a copy whose action is `isolate-peers`. The video gap ends with a shown picture, unlike those above. No run had a violation.
+
+| | `isolate` | `isolate-peers` |
+|---|---|---|
+| Valid | **No**, yes, yes | **No, no, no** |
+| Wait for the host's CPUs | 1,186, 801, 2 s | 5, 1,169, 561 s |
+| Generator's lag, p99 | 86, 27, 3 ms | 3, 79, 17 ms |
+| Never admitted | 0, 0, 0 | 2, 0, 1 |
+| Refused at least once | 1, 2, 4 | 57, 59, 59 |
+| Affected | 303, 304, 302 | 304, 301, 301 |
+| Of those, rejoined | 288, 286, 278 | 89, 79, 59 |
+| Of those, new sessions | 1, 0, 0 | 24, 5, 5 |
+| Rejoins without a fault | 191, 11, 4 | 56, 67, 9 |
+| Needless takeovers | 0, 0, 0 | 10, 1, 1 |
+| Audio gap, p50 | 1,440, 1,370, 1,349 ms | 128, 135, 106 ms |
+| Audio gap, p99 | 1,895, 1,821, 1,938 ms | 938, 1,081, 1,069 ms |
+| Audio gap, longest | 2,471, 2,598, 2,482 ms | 5,138, 1,108, 4,166 ms |
+| Video gap, p99 | 2,398, 2,315, 2,865 ms | 1,533, 1,659, 2,585 ms |
+| Video gap, longest | 2,781, 3,347, 3,257 ms | 5,409, 2,552, 5,223 ms |
+| Joins of 45 to 55 s, acknowledgement p99 | 7.7, 6.7, 17.4 s | 47.5, 50.1, 47.5 s |
+| The same, first audio p99 | 8.2, 6.3, 4.6 s | 36.5, 36.9, 36.6 s |
+| Joins of 60 to 70 s, first audio p99 | 3,370, 2,962, 2,885 ms | 7,720, 7,411, 7,250 ms |
+| Stall, worst 1% | 41.2, 17.5, 17.3% | 53.2, 34.7, 29.0% |
+| Audio loss, worst 1% | 33.4, 14.5, 12.7% | 85.5, 89.5, 84.9% |
+
+The generator fell behind in the first run of `isolate` and the second of `isolate-peers`. The other two of `isolate-peers` are invalid because joins of the surge still waited at the end, 10 s after the repair.
+That is the product's behavior and not the host's: the run with a quiet host had two, and also the most takeovers and new sessions.
+
+The loss meets its goals except the audio gap, and the later joins meet theirs by under 120 ms.
+For the partition no answer was wrong, but these figures do not show that calls within one region go on, since the report does not separate them from rooms that span regions.
+
+Not traced: the audio gap, the acknowledgement of 17 s, the refusals, and the needless takeovers and gaps of 4 to 5 s in the partition.
+Not measured: a partition of 60 s, and the return of rooms to the region, which takes 2 minutes. The runs cover only the first 10 s after the repair.
