@@ -70,6 +70,7 @@ Every run is listed. All shared four cores with other jobs. "Overlaps" is `-faul
 | With the fix for the server API | 2003, 44 faults | **1 violation, by the checker** |
 | 8974df03 | 2004, 32 faults of eight kinds, sections of 2 | No violation and no gap. The busy machine caused 705 `no-capacity` refusals. |
 | 6769b6c5 | 2005, 44 faults, sections of 3 | **2 violations of progress:** two paused nodes got `SIGHUP` as the shell that had started the run exited. Keep that shell open. |
+| 58be8017 | 2005 again, from a shell that stayed | **7 violations, by the checker.** None in 10,149 confirmed joins and resumes and 250,332 due deliveries. All 130 gaps followed the restore. |
 
 The checker was wrong once. In the first run of seed 1003 it also reported ended rooms that answered 404 after their last copy had been destroyed. It now requires only that such a room stays empty.
 
@@ -85,11 +86,12 @@ The first proposal was to let the checker allow that gap. The [product was fixed
 Four hosted meetings run at a time. Each setting is a register: a read may show any value whose write was not replaced, for certain, before the read began.
 `-section-size` divides every room, and just under half of the faults aim at a further section.
 
-The checker was wrong twice more, and both records pass since its corrections.
+The checker was wrong three more times, and those records pass since its corrections.
 
 | Seed | Report | Cause | Correction |
 |---|---|---|---|
 | 2002 | A guest lacked a message. | The restored backup preceded its admission, so it waited again. | Only a destruction may undo an admission, and messages are due from the next one. |
 | 2003 | A room was not found, although its last known version had a member. | A backup had revived that member, and no client was left to see its timeout. | Each such member needs a cause to leave. |
+| 2005 | Webhooks differed from the changes with their versions. | The versions had repeated after the loss of everything, as the documents allow, and no client saw the last timeouts. | A webhook is not compared with changes from before such a loss. |
 
 Reading the first led to two [silent losses](bugs/false-gap-at-absent-sender.md#review-senders-that-have-no-position), which no run had shown.

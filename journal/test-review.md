@@ -142,7 +142,7 @@ The fallback's size, bitrate and frame rate equal those of `web/sdk/encodings.js
 
 # Review of the changes since ed375955
 
-A fourth reviewer, who wrote none of them, read each hunk that removes or changes a line of an existing test, checker, scenario, simulator or load generator, up to commit 22e6a152.
+A fourth reviewer, who wrote none of them, read each hunk that removes or changes a line of an existing test, checker, scenario, simulator or load generator, up to commit f7789c7c.
 It did not read the new tests. Its own changes, named below, have no second reader.
 
 ## Restored

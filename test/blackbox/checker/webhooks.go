@@ -45,7 +45,11 @@ func (r *room) checkWebhooks(histories []*history) {
 		isPosted[change] = true
 		var observed []record.Change
 		for _, h := range histories {
-			if known, isKnown := h.changes[body.RosterVersion]; isKnown && h.startTime < event.Time {
+			// No event outlasts a loss of everything, and versions can repeat after it.
+			isLater := slices.ContainsFunc(r.faults, func(fault *record.Event) bool {
+				return fault.Fault.Loss == record.LossOfEverything && h.endTime <= fault.Fault.LossTime && fault.Fault.LossTime < event.Time
+			})
+			if known, isKnown := h.changes[body.RosterVersion]; isKnown && h.startTime < event.Time && !isLater {
 				observed = append(observed, getPostedChange(known.Change))
 			}
 		}
