@@ -143,7 +143,7 @@ The fallback's size, bitrate and frame rate equal those of `web/sdk/encodings.js
 # Review of the changes since ed375955
 
 A fourth reviewer, who wrote none of them, read each hunk that removes or changes a line of an existing test, checker, scenario, simulator or load generator, up to commit f7789c7c.
-It did not read the new tests. Its own changes, named below, have no second reader.
+It did not read the new tests. A second reader accepted its three corrections of the black box's checker (8e450baf, 30399063, c75fe0ea). Its changes of the product have had none.
 
 ## Restored
 
