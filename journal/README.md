@@ -110,6 +110,7 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [Reviewing rooms that span nodes](room-sections-review.md) \*
 - [The peak on 400 nodes](scale.md) \*
 - [The peak on 400 machines in three regions](scale-regions.md), and [the earlier figures](scale-figures.md)
+- [Where the time goes](where-the-time-goes.md)
 - [One compression for each broadcast](shared-frames.md)
 - [Comparing cost with LiveKit](livekit-comparison.md)
 - [What the correctness fixes cost](cost-of-the-fixes.md)

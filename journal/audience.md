@@ -54,7 +54,8 @@ to save a capability flag, and I found no other path to it. A `sync` now says `a
 
 ## What remains
 
-1. The violation, at db3da097: participant 1672 was shown a screen's keyframe captured at 22.795 s after a frame captured at 23.395 s, 2.8 s after the kill. It is not traced.
+1. The violation, at db3da097: participant 1672 was shown a screen's keyframe captured at 22.795 s after a frame captured at 23.395 s, 2.8 s after the kill.
+   The same run passes with only f181d019 added, which fixes that rewind of a mirrored screen, and at c75fe0ea. Other seeds have not been run.
 2. Capacity at 10,000: 184 were refused, and good links had 68% quality. Sections open only on the writer's watched peers, 3 in each other region, which is the likely cause.
    Then the whole scenario, and any run of it in `load`. 1,000 members take 7 minutes on one core. No run has killed the writer of 10,000.
 3. The stall, and the rejoins without a fault: 7 among 1,000, 6 among 2,500, and 81 among 10,000.

@@ -71,6 +71,7 @@ Every run is listed. All shared four cores with other jobs. "Overlaps" is `-faul
 | 8974df03 | 2004, 32 faults of eight kinds, sections of 2 | No violation and no gap. The busy machine caused 705 `no-capacity` refusals. |
 | 6769b6c5 | 2005, 44 faults, sections of 3 | **2 violations of progress:** two paused nodes got `SIGHUP` as the shell that had started the run exited. Keep that shell open. |
 | 58be8017 | 2005 again, from a shell that stayed | **7 violations, by the checker.** None in 10,149 confirmed joins and resumes and 250,332 due deliveries. All 130 gaps followed the restore. |
+| c75fe0ea | 3001, 44 faults | No violation |
 
 The checker was wrong once. In the first run of seed 1003 it also reported ended rooms that answered 404 after their last copy had been destroyed. It now requires only that such a room stays empty.
 
