@@ -84,3 +84,33 @@ For the partition no answer was wrong, but these figures do not show that calls 
 
 Not traced: the audio gap, the acknowledgement of 17 s, the refusals, and the needless takeovers and gaps of 4 to 5 s in the partition.
 Not measured: a partition of 60 s, and the return of rooms to the region, which takes 2 minutes. The runs cover only the first 10 s after the repair.
+
+## The peak, from ed375955 to c75fe0ea
+
+`load scenarios/peak.yaml --duration 240s --seed 7411`, a new seed: 863 participants. All six runs are valid, with no refusal, violation or spurious takeover, and waited at most 2.1 s for the host's CPUs.
+Each commit ran with its own checker. Rows marked † are **not comparable**: a video gap and the first video now end only with a shown picture, and the delay includes unshown sharp frames ([test-review.md](test-review.md)).
+
+| | ed375955 | c75fe0ea |
+|---|---|---|
+| Stall, worst 1% | 1.90, 1.97, 1.93% | 2.07, 2.11, 1.99% |
+| The same, by shown frames | 2.37, 2.43, 2.26% | 2.42, 2.45, 2.34% |
+| Stall, mean | 0.28, 0.27, 0.28% | 0.28, 0.29, 0.29% |
+| The same, by shown frames | 0.45, 0.44, 0.44% | 0.42, 0.43, 0.43% |
+| Paused tile time | 1.84, 1.85, 1.84% | 2.01, 2.03, 2.01% |
+| Audio loss, worst 1% | 1.80, 1.85, 1.82% | 1.81, 1.78, 1.82% |
+| Quality on weak links | 54.4, 54.2, 54.3% | 54.6, 54.6, 54.6% |
+| Quality on good links | 93.6, 93.6, 93.6% | 93.7, 93.7, 93.7% |
+| 90p on weak links | 50.0, 50.1, 50.2% | 45.7, 45.7, 45.5% |
+| The same, the speaker's tile | 12.0, 12.1, 11.9% | 10.0, 10.0, 9.9% |
+| Picture changes a tile-minute, weak links | 11.3, 11.3, 11.4 | 11.7, 11.7, 11.8 |
+| Gap p99, audio | 474, 378, 356 ms | 357, 383, 383 ms |
+| Gap p99, video † | 701, 673, 797 ms | 913, 918, 947 ms |
+| First video p99 † | 1,810, 1,765, 1,791 ms | 2,174, 1,974, 2,259 ms |
+| Delay p95 on weak links † | 285, 280, 285 ms | 295, 295, 295 ms |
+| Rejoins of the affected | 2, 3, 2 | 0, 2, 1 |
+| Rejoins without a fault | 1, 2, 0 | 3, 4, 5 |
+| Participants a core | 272, 273, 282 | 281, 292, 294 |
+
+The headline is worse in every run, by 0.14 points at the median, and so are pauses, picture changes and rejoins without a fault. None of these is traced.
+Time at 90p has fallen by over 4 points, and a core carries 7% more at the median. The video gap rose by about 220 ms, as the new rule alone made it rise in `sim`.
+The seed matters more than the commit: seed 7301, above, had a stall of 1.6 to 1.9% and an audio loss of 1.3%.
