@@ -164,7 +164,9 @@ func (g *Gateway) callForRoom(request wire.AdminRequest, done func(wire.AdminRep
 			g.callOwner(request, done)
 		case request.Action == wire.AdminMute && header.Exposure.HasLeaveOf(request.Identity):
 			g.callOwner(request, done).setPending([]string{request.Identity})
-		case (request.Action == wire.AdminEndRoom || request.Action == wire.AdminMuteAll) && header.Exposure.HasLeaves():
+		case (request.Action == wire.AdminEndRoom || request.Action == wire.AdminMuteAll) && header.Exposure.HasLeaves(),
+			// Only the owner knows whether every holder has the leaves. One that lacks them has no tombstone yet.
+			request.Action == wire.AdminEndRoom && header.Owner.Address != "":
 			g.callOwner(request, done).setPending(header.Exposure.ListIdentities())
 		default:
 			done(wire.AdminReply{Error: request.NewAbsenceError()})

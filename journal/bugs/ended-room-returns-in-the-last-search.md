@@ -1,6 +1,6 @@
 # An ended room returns after a loss of the store and of several nodes
 
-**Open, and not traced.** It has no test yet. These searches ran at c75fe0ea, on new seeds:
+**Fixed.** These searches ran at c75fe0ea, on new seeds:
 
 | `search --requests` with | First seeds | Schedules | Wrong answers | Promise 3 | Convergence |
 |---|---|---|---|---|---|
@@ -11,8 +11,25 @@
 The three wrong answers have one shape. The busiest node is isolated or paused, and a `POST end` answers 404. Then every store disk is wiped or rolled back while several nodes crash, and the first node returns.
 A later read lists the ended room's members, and the roster's history is not linearizable.
 
-That resembles the [stated limit](../../docs/known-issues.md#limits-of-the-design) for a change whose every copy is lost. But the search excuses that case, and did not excuse these.
-So either a copy survived and the product ignored it, or the checker misjudges which copies existed. Until that is known, they count as wrong answers.
+## Cause
+
+The 404 was a guess, and the checker was right. All three seeds take the same steps:
+
+1. A standby falls silent, and one of the owner's transactions fails. For 6 s after such a failure, the owner dropped no standby that it could not replace.
+2. The end commits, and every client acknowledges its leave. The standby lacks it and is still a holder, so it has no [tombstone](../tombstones.md). The owner answers 202, correctly.
+3. The repetition reads a header without members or unacknowledged leaves, and the gateway answers 404 by itself. That promises more than the owner had.
+
+## Fix
+
+| Change | Gain alone | Test |
+|---|---|---|
+| While the header of an empty room names an owner, the gateway asks that owner | The answer is true: 202 until every holder has the leaves or a tombstone. That also covers members who had left by themselves. | `TestEndOfAnEmptyRoomWaitsForAStandbyThatLacksTheLeaves` |
+| A restriction that has committed drops a silent standby, also just after a failure of the store | The first request is enforced after the claim window, instead of after up to 6 s | `TestEndDropsASilentStandbyJustAfterAStoreOutage` |
+
+A header without an owner needs no question, since the release writes the tombstones. A removal always went to the owner.
+The header could have carried the holders' acknowledged version instead, at the cost of one more write for every meeting.
+
+## Other notes
 
 At ed375955, the minimal scenario of 191100972 fails alike, and that of 191100943 passes. The third uses a request that ed375955 lacks.
 

@@ -83,6 +83,7 @@ func (r replicatedRoom) GetWriter() *roster.Writer   { return r.roster.GetWriter
 func (r replicatedRoom) GetDataLog() *datalog.Log    { return r.roster.GetDataLog() }
 func (r replicatedRoom) GetReservedCount() int       { return r.reservedCount }
 func (r replicatedRoom) HasWaitingRestriction() bool { return r.roster.HasWaitingRestriction() }
+func (r replicatedRoom) HasStoredRestriction() bool  { return r.roster.HasStoredRestriction() }
 
 func (r replicatedRoom) GetMember(id protocol.MemberID) *wire.MemberState {
 	return r.roster.GetState(id)

@@ -63,8 +63,9 @@ func (g *Group) CheckStandbys() {
 
 // mustDropStandby reports whether the header names a failed standby that is to be dropped even without a replacement.
 // One that is only silent may return until its grant expires, unless a restriction waits for it.
+// After a failure of the store, only the commit of such a restriction shows that the drop can commit too.
 func (g *Group) mustDropStandby() bool {
-	return !g.peers.config.HasStoreFailed() &&
+	return (g.source.HasStoredRestriction() || !g.peers.config.HasStoreFailed()) &&
 		slices.ContainsFunc(g.source.GetWriter().GetHeader().ListStandbys(), func(grant roster.Grant) bool {
 			link := g.GetLink(grant.Epoch)
 			return link == nil || link.isDeclined ||

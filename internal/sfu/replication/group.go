@@ -45,6 +45,8 @@ type Source interface {
 	NeedsStandbys() bool
 	// HasWaitingRestriction reports whether a mute or a removal waits for the standbys.
 	HasWaitingRestriction() bool
+	// HasStoredRestriction reports whether such a request has committed.
+	HasStoredRestriction() bool
 }
 
 // Move is the state of a planned takeover. It is zero if there is none.

@@ -39,6 +39,7 @@ func (o *testOwner) GetMove() replication.Move                     { return repl
 func (o *testOwner) NewMessage() *wire.Replication                 { return &wire.Replication{Room: "room"} }
 func (o *testOwner) NeedsStandbys() bool                           { return true }
 func (o *testOwner) HasWaitingRestriction() bool                   { return false }
+func (o *testOwner) HasStoredRestriction() bool                    { return false }
 func (o *testOwner) HandleDrop(*replication.Link)                  {}
 func (o *testOwner) HandleAppointment()                            {}
 func (o *testOwner) HandlePayloadAck()                             {}

@@ -150,6 +150,11 @@ func (r *Room) HandleGrantEnd(grant roster.Grant) {
 // HasWaitingRestriction reports whether a request of the server API awaits its enforcement.
 func (r *Room) HasWaitingRestriction() bool { return len(r.enforcement.requests) > 0 }
 
+// HasStoredRestriction reports whether such a request has committed.
+func (r *Room) HasStoredRestriction() bool {
+	return slices.ContainsFunc(r.enforcement.requests, func(request *restrictionRequest) bool { return request.isStored })
+}
+
 // recordMemberAck takes a client's acknowledgement. The roster must be loaded.
 func (r *Room) recordMemberAck(applied *wire.Applied) {
 	committed, ledger, id := r.writer.Committed, r.enforcement.ledger, applied.MemberID
