@@ -21,7 +21,7 @@ linters:
     - wastedassign
   settings:
     depguard:
-      # Each layer lists what it may import of this module. docs/architecture.md has the layout.
+      # Each layer lists what it may import of this module. docs/internals.md has the layout.
       rules:
         platform:
           list-mode: lax

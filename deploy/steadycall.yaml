@@ -10,7 +10,7 @@ node:
   # The address of this host. With the port of a listen key, it is the default of the matching advertise key.
   # ip: 10.0.0.11
   # A room's first standby is in another zone than its owner whenever a node is up there.
-  # Above about 60 nodes, only those of the owner's cell count (docs/placement.md).
+  # Above about 60 nodes, only those of the owner's cell count (docs/internals.md).
   # zone: rack-a
   # Rooms are placed in the region that is nearest to their members. Set it on every forwarding
   # node and gateway, or on none. Each zone lies in one region.

@@ -138,6 +138,7 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 
 ## Reviews and results
 
+- [A shorter manual](manual.md)
 - [Baseline](baseline.md)
 - [The black-box check of the new control plane](black-box-check.md)
 - [The bugs that the journal of commit a0b6490 records](bugs-of-the-refused-work.md)

@@ -43,7 +43,7 @@ The rare misses of promise 3 share one row, and were not replayed one by one.
 | A client ignores a second standby's offer | watermarks.md | [Fixed](bugs/inherited-offer-ignored.md) |
 | A camera's layers stay off after a takeover | watermarks.md | [Fixed](bugs/layers-off-after-takeover.md) |
 | A subscription is lost with both gateways, or with the owner | watermarks.md | Not reproduced at 20 instants each: `TestSubscriptionInFlightSurvivesTheLossOfGatewaysOrOwner`. Both SDKs repeat it after every `joined`. |
-| A rejoin comes late or never, or takes over 5 s | watermarks.md, rare-misses.md | [The main cause is fixed](bugs/rejoin-waits.md). [Some misses remain](../docs/failover.md#known-limits). |
+| A rejoin comes late or never, or takes over 5 s | watermarks.md, rare-misses.md | [The main cause is fixed](bugs/rejoin-waits.md). [Some misses remain](../docs/internals.md#failover). |
 | nginx avoids restarted gateways for 10 s | independent-check.md | Not in the product: only a0b6490's manual had that example. The manual now names the setting. |
 
 ## Media, clients and tools

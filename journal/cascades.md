@@ -4,7 +4,7 @@
 # Why a busy node looked hung
 
 The valid 400-node run ([scale.md](scale.md)) had two cascades. Their fix, c4702f1, was unproven, because neither the simulator nor 140 machines
-reproduced them, and there was no budget for another run. [docs/scale.md](../docs/scale.md) has the current figures.
+reproduced them, and there was no budget for another run. [docs/results.md](../docs/results.md#on-separate-machines) has the current figures.
 
 ## What the logs say
 

@@ -2,7 +2,7 @@
 
 The first 400-node run ([scale.md](scale.md)) showed three things that grew. A node exchanged 274 TCP segments a second with 20 gateways
 against 48 with 2, and held 94 peer connections against 14. And 4,000 nodes could not start, because each watched every record.
-[docs/placement.md](../docs/placement.md) describes the result.
+[docs/internals.md](../docs/internals.md#placement) describes the result.
 
 ## Gateway heartbeats
 

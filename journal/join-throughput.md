@@ -6,7 +6,7 @@
 ## Problem
 
 The goal is 20,000 joins a second, ten times the target's surge. The highest valid rate was 3,900, because one generator process has 20,000 files and fell behind.
-**The store alone now meets the goal; with real clients it is still missed.** [docs/scale.md](../docs/scale.md) has the current figures.
+**The store alone now meets the goal; with real clients it is still missed.** [docs/results.md](../docs/results.md#joins-and-requests) has the current figures.
 
 `bench/surge/run.sh` splits the generator into processes. With that alone, 94b16c8 took 9,200 joins a second on a quiet machine of 32 vCPUs, at p99 1.0 to 1.9 s, and
 two of three runs were invalid. At 7a5f294 the p99 was 184 to 374 ms, and one of three was invalid.

@@ -52,7 +52,7 @@ The released JavaScript SDK waited, was admitted, blocked, demoted and promoted 
 
 ## Times
 
-`BenchmarkModeration` times each request on real processes; [docs/hosts.md](../docs/hosts.md) has its figures.
+`BenchmarkModeration` times each request on real processes; [manual.md](manual.md#hosts) has its figures.
 
 The worst gap was the host's page. With 1,000 members, its participant list open, and the test's probe running, on four cores of a busy machine that also ran the cluster:
 

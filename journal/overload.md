@@ -6,7 +6,7 @@ A node slightly over its capacity collapsed and stayed so. One core with 492 par
 An egress governor had made that worse, and a single switch that halved the frame rate did not save enough ([media-cost.md](media-cost.md)).
 
 Unless stated otherwise, figures are single runs of `bench/capacity/run.sh` on one core of a machine that had other load. They show directions;
-[docs/performance.md](../docs/performance.md) has the repeated ones.
+[docs/results.md](../docs/results.md#cost) has the repeated ones.
 
 ## Causes
 

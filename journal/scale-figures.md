@@ -12,7 +12,7 @@ The target is 72,000 participants in 12,000 rooms on 400 forwarding nodes. **Onl
 | [Simulation](#in-simulation) | 400, 73,513 | Full | No violation |
 | [Processes on one machine](#on-real-processes) | 400, 73,394 | Almost none | No violation, but healthy nodes lost rooms |
 
-Every run on separate machines predates the present [rules against bursts](../docs/placement.md#bursts). What is still unproven there:
+Every run on separate machines predates the present [rules against bursts](../docs/internals.md#placement). What is still unproven there:
 
 - That faults do not spread at 400 nodes. The evidence is a [model](#cascades) fitted to that run, and processes on one machine.
 - That no promise is missed at 400 nodes, and that the p99 gaps and stall stay within a quarter of five nodes'.
@@ -21,7 +21,7 @@ Every run on separate machines predates the present [rules against bursts](../do
 ## On separate machines
 
 Every process has its own virtual machine: Linux, a 1,500-byte MTU and a round trip of 2 to 4 ms. Traffic passes through user-space tunnels
-that take more CPU than the forwarding node itself, and speeds differ by up to a factor of two. So these runs say nothing about [cost](../docs/performance.md).
+that take more CPU than the forwarding node itself, and speeds differ by up to a factor of two. So these runs say nothing about [cost](../docs/results.md#cost).
 
 | Role | Cores |
 |---|---|
@@ -33,7 +33,7 @@ that take more CPU than the forwarding node itself, and speeds differ by up to a
   camera in a quarter of the rooms and in each all-hands. Smaller runs keep 30 rooms a node. Tokens carry size hints.
 - **The worst machines stay idle.** Some lose up to 60% of their CPU time to other guests. Each ran a test load for 8 to 15 s, and those with the most stolen
   time and the longest pauses got no role: 40 of 583 at full size. Some of the rest still lost up to 56% later.
-- Each generator runs [one shard](../docs/load.md#many-generators) on real sockets, and `steadycall merge` checks all five promises.
+- Each generator runs [one shard](../docs/testing.md#scenarios) on real sockets, and `steadycall merge` checks all five promises.
 - Faults are power loss, SIGKILL, and isolation by the machine's own packet filter.
 - The all-hands' nodes start first, so that they get those rooms. One node with a high `sfu.max_participants` collects over 120 rooms.
 - In the runs of 5, 140 and 400 nodes, each generator sent each node's machine a datagram every 20 s, because idle tunnels delay a first packet.
@@ -103,7 +103,7 @@ gives cascades of the size seen there. One registry cell of 53 nodes has 180 ses
 The rejoins include those of rooms that lost all three holders. With 2 cores, one of three other seeds lost one healthy node. So a fault can still reach a neighbor that is short of CPU, when several nodes have just been emptied.
 
 A real node with a seventh of a core answered heartbeats within 81 ms while 300 peers dialled it. With a tenth of a core and 360 joins in 50 ms it was silent for 0.3 to 1.2 s, and would be taken over.
-The figures of this section predate the [interim replies](../docs/failover.md#takeover). A machine that pauses for over 200 ms is taken over by design. [journal/cascades.md](cascades.md) has the analysis.
+The figures of this section predate the [interim replies](../docs/internals.md#failover). A machine that pauses for over 200 ms is taken over by design. [journal/cascades.md](cascades.md) has the analysis.
 
 ## Control traffic
 
@@ -129,7 +129,7 @@ The parts have been run separately, on earlier versions. No run had 720,000 clie
 | 720,000 members on 4,000 nodes | The benchmark `TenTimesTarget`, with an in-memory store | Ten nodes were killed and ten hung. Only their 582 rooms were taken over, and every roster matched. A node sent as many messages as at 400 nodes. With all members joining within 10 s, the busiest node had 1.65 times the median. |
 | 720,000 members in a real store | `go test ./test/process -run '^$' -bench LargeRoster -benchtime 1x` | The database has 893 MB, and a member uses 1.8 GB. A backup takes 19 s and 4 GB, so give each member 8 GB. |
 
-**The store's write rate breaks first.** It commits [about 21,000 joins a second](../docs/load.md#the-highest-rate), and ten times the surge is 20,000, so
+**The store's write rate breaks first.** It commits [about 21,000 joins a second](../docs/results.md#joins-and-requests), and ten times the surge is 20,000, so
 nothing is to spare. No transaction spans rooms, so rooms could be hashed over several stores; that is not built. Next, while the store is down, every gateway asks
 every node for its rooms once a second. And each gateway keeps a connection to every node.
 
@@ -152,7 +152,7 @@ The simulator models no CPU, so it cannot show a cascade.
 | Video stall, mean / worst 1% | 1.3 / 7.7% |
 | Quality, weak / good links | 63 / 95% |
 
-Stall equals that of five nodes at that commit, which predates the [present figures](../docs/smoothness.md#the-peak). So does the video gap, within a quarter. The audio gap is a third longer, and includes four isolated nodes, which `peak.yaml` lacks.
+Stall equals that of five nodes at that commit, which predates the [present figures](../docs/results.md#the-peak). So does the video gap, within a quarter. The audio gap is a third longer, and includes four isolated nodes, which `peak.yaml` lacks.
 
 ### On real processes
 

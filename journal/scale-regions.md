@@ -18,7 +18,7 @@ After the run of 180: does TCP's loss-based congestion control limit a store tha
 
 ## Method
 
-[docs/scale.md](../docs/scale.md) has the results. Each machine ran one process and injected its own faults from a fixed timeline, isolation by a packet filter on the product's ports.
+[manual.md](manual.md#separate-machines) has the results. Each machine ran one process and injected its own faults from a fixed timeline, isolation by a packet filter on the product's ports.
 It also logged its stolen CPU time and its pauses, and sent every other machine an echo each 15 s, which measures the network apart from the product.
 The generators had no delay to any server, and added the distance themselves (`load --region-networks`), since a room cannot span generators.
 

@@ -3,7 +3,7 @@
 
 # The peak on 400 nodes
 
-[docs/scale.md](../docs/scale.md) has the current figures. The simulator had passed the peak before each of the four failures below was found.
+[docs/results.md](../docs/results.md#on-separate-machines) has the current figures. The simulator had passed the peak before each of the four failures below was found.
 All are feedback loops through a resource that it does not model.
 
 ## Sizing

@@ -1,4 +1,4 @@
-# Calls and roster churn for faults that you inject into an existing cluster. See docs/scale.md.
+# Calls and roster churn for faults that you inject into an existing cluster. See docs/testing.md.
 name: churn
 seed: 31
 duration: 200s

@@ -1,5 +1,5 @@
 # full-peak.yaml for machines that carry about 20,000 packets a second: the same head count, with audio in every
-# room and one 180p camera in a quarter of them. The all-hands start first. See docs/scale.md.
+# room and one 180p camera in a quarter of them. The all-hands start first. See docs/results.md.
 name: full-peak-light
 seed: 42
 duration: 240s

@@ -1,4 +1,4 @@
-# full-peak-light.yaml on three continents, with every kind of fault and finally the loss of a region. See docs/scale.md.
+# full-peak-light.yaml on three continents, with every kind of fault and finally the loss of a region. See docs/results.md.
 name: full-peak-regions
 seed: 43
 duration: 255s

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the capacity experiments of docs/performance.md. Needs Linux and a range of otherwise idle cores:
+# Runs capacity experiments, whose results are in journal/manual.md. Needs Linux and a range of otherwise idle cores:
 # all of the machine's, or those given by taskset. The nodes get the first cores, and the generator the rest.
 # Usage: [STEADYCALL=BINARY] [LOAD_FLAGS=FLAGS] [JOIN_TIME=8s] bench/capacity/run.sh EXPERIMENT...
 #   single-CORES-ROOMS       six-person rooms on one node, with no standby

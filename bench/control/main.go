@@ -1,5 +1,9 @@
 // Command control measures the latency of joins, chat, mutes and removals on a local cluster of real processes.
-// Run it in the repository's root: go run ./bench/control. It needs Linux. docs/load.md describes the phases.
+// Run it in the repository's root: go run ./bench/control. It needs Linux. -h lists the options.
+//
+// The load is open-loop, and each latency counts from the scheduled time. The members have no media. Chat runs through
+// all phases: a surge of joins during which a gateway is killed, and then mutes and removals before, during and a minute
+// after a node's failure. A missing delivery, a dataGap, a lost member or an answer of 202 fails the run.
 package main
 
 import (

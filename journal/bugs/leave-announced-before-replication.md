@@ -20,7 +20,7 @@ With real processes and 13% loss at each node, 96 clients in a loop completed 3,
 That run had over 70 takeovers, but did not reproduce the wrong answer on either version, so the case with the store up has no direct evidence.
 
 **Not covered.** An administrator's removal commits at once; it is its reply that waits for the standbys. The cancellation of a join commits at once too, since its client has had no `joined`.
-A standby that has taken over beyond an [ambiguous partition](../../docs/failover.md#partitions) still lacks the leaves that the old owner commits after its grant's 3 s.
+A standby that has taken over beyond an [ambiguous partition](../../docs/internals.md#failover) still lacks the leaves that the old owner commits after its grant's 3 s.
 It confirmed such a resume in 2 of 90 variants in virtual time, both with four nodes in one zone; in 87 the old owner acknowledged no leave. The rejected second option would prevent it; nothing else was tried.
 `TestStandbyBeyondAmbiguousPartitionConfirmsNoResumeAfterALeave` is an expected failure.
 

@@ -5,7 +5,7 @@ A node that no gateway reached also stayed ready.
 
 **Causes.** A standby was offered only to clients that had connected to the owner, so none could prove the owner unreachable. Only total silence moved a room, and nothing affected readiness.
 
-**Fix.** Every finding compares two nodes' paths to the same client. [Failover](../../docs/failover.md#media-faults) has the rules.
+**Fix.** Every finding compares two nodes' paths to the same client. Package `internal/sfu/detector` has the rules.
 A session that follows one which never connected lists the standbys in its first offer. For loss, the owner and a standby each send 30 ICE checks that are not retransmitted.
 
 | Option | Verdict |

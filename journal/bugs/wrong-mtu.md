@@ -5,7 +5,7 @@
 **Cause.** Audio, feedback and ICE checks are small, so every test of the path passed, and the node attributed each camera's silence to its sender.
 With outbound loss the clients rejoined, which repaired nothing. A node that had the limit from its start completed no handshake, and stayed ready.
 
-**Fix.** The forwarder tells a size limit from other loss for each client and direction. When independent clients have one together, [their rooms move](../../docs/failover.md#media-faults).
+**Fix.** The forwarder tells a size limit from other loss for each client and direction. When independent clients have one together, [their rooms move](../../docs/internals.md#failover).
 The suspicion starts a term, so the clients are told in time if the room cannot move.
 
 | Option | Verdict |

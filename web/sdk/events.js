@@ -19,7 +19,22 @@
 /** @typedef {{kind: string, count: number, participants: Participant[]}} Reaction A large room names no participants. */
 
 /**
- * The events of a Room, with their arguments. docs/javascript-sdk.md describes each.
+ * The events of a Room, with their arguments.
+ *
+ * - `participantConnected`, `participantUpdated` and `participantDisconnected` come once, in one order for all members.
+ * - `trackPublished` and `trackUnpublished` report a remote camera or screen. A leave and the end of the call unpublish.
+ * - `trackPaused` has the reason `downlink` (this client's link), `sender` (nothing arrives), `no-slot`, `codec` or
+ *   `overload` (the node is out of CPU or egress).
+ * - `localTrackChanged` also follows an unplugged device. Its track is undefined for a disabled source.
+ * - `mutedByServer` names a source that a host or the server API has turned off.
+ * - `localParticipantUpdated` reports an admission too. While `isWaiting` the sources are off; enable them afterwards.
+ * - `reactionsReceived` includes the local reactions.
+ * - `dataReceived` has a participant who may have left, or none for the server API. `dataLost` marks a possible gap.
+ * - `reconnecting` has the reason `signalling-lost`, `media-silence`, `recovery-timeout`, `connect-failure`,
+ *   `session-replaced`, `negotiation-failed`, or the server's own.
+ * - `nodeChanged` means that a standby has taken over. The tracks continue.
+ * - `error` is a refusal or failure that does not end the call.
+ *
  * @typedef {{
  *   connectionStateChanged: [state: ConnectionState],
  *   reconnecting: [reason: string],

@@ -270,6 +270,7 @@ export class Room extends RoomCommands {
 
   /**
    * Sends up to 32 KiB of text, delivered once and in order. Resolves when the server has stored and relayed it.
+   * The message must also fit 64 KiB as JSON, where escapes lengthen it.
    * With `reliable: false` it sends up to 4 KiB at most once, without the store, and resolves at once.
    * @param {string} text
    * @param {{topic?: string, to?: Participant[], reliable?: boolean}} [options] Without `to`, every other member receives it.
@@ -336,7 +337,10 @@ export class Room extends RoomCommands {
     return this.#audio.setOutputDevice(deviceId);
   }
 
-  /** Returns the WebRTC statistics of the current media session, if there is one. */
+  /**
+   * Returns the WebRTC statistics of the current media session, if there is one. The fourth inbound audio m-line is the
+   * beacon, which has no sound. A tile with a fallback stream has two inbound video streams.
+   */
   async getStats() {
     const { connection } = this.#media;
     return connection && (await readStats(connection)).report;

@@ -77,7 +77,8 @@ export class Track {
 
   /**
    * Plays the track in an element, or in a new one, and returns the element. It is muted: the room plays the audio.
-   * The element's previous track is detached from it.
+   * The element's previous track is detached from it. The element may be in another window, and may be removed and
+   * inserted again. Its `play` and `pause` methods are wrapped: the application's pause lasts until `play()` or `attach`.
    * @param {HTMLVideoElement} [element]
    */
   attach(element = document.createElement('video')) {

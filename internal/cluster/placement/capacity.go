@@ -10,7 +10,7 @@ import (
 
 const (
 	// DefaultParticipantsPerWorker bounds a surge that outruns the CPU measurement.
-	// It counts inherited participants too. It is maxUtilization of the 530 with cameras that a core carries (docs/performance.md); raise the limit for calls without.
+	// It counts inherited participants too. It is maxUtilization of the 530 with cameras that a core carries (docs/results.md); raise the limit for calls without.
 	DefaultParticipantsPerWorker = 450
 	// DefaultRoomSize is what a new room reserves without a hint: the mean size of a meeting.
 	DefaultRoomSize = 6

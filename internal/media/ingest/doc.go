@@ -6,5 +6,12 @@
 // and limits the sender's encoders to what its link carries and its receivers use. A Mirror is the copy of an
 // Uplink in another partition of its room.
 //
-// Everything here belongs to one event loop. docs/uplink.md states the rules.
+// An uplink is steered only once it has shown loss or a queue. The signals are:
+//   - The encodings message, for the active layers and their bitrates. In Chromium each change of layers costs a keyframe.
+//   - REMB, which stops the upper layers within one round trip.
+//   - Transport feedback without losses or delays, so that the browser's estimator does not react a second time.
+//   - Receiver reports that show loss only while the uplink has room for the browser's FEC.
+//   - NACKs of received packets, whose retransmission measures the link.
+//
+// Everything here belongs to one event loop.
 package ingest

@@ -12,5 +12,5 @@
 //   - Package move decides when rooms go to their standbys, as in a drain.
 //   - Package scheduler assigns rooms to media workers, and package storeaccess observes the store.
 //
-// None of those packages refers to Node. docs/failover.md and docs/placement.md outline the rules.
+// None of those packages refers to Node. docs/internals.md outlines the rules.
 package control

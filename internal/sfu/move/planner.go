@@ -1,5 +1,5 @@
 // Package move decides when a node hands its rooms to their standbys: in a drain, for capacity, towards their
-// members' region, and when it is starved or isolated from the store. docs/placement.md states the rules.
+// members' region, and when it is starved or isolated from the store.
 //
 // Invariants:
 //   - A room has at most one move, and its target is a standby that the committed header has named.

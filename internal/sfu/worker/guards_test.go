@@ -76,6 +76,8 @@ func TestNewOwnerRefusesReplayFromJustBeforeTakeover(t *testing.T) {
 	checkReplayAfterTakeover(t, 0, false)
 }
 
+// A standby has each stream's packet index, at most 5 s old. For 1 s, a new owner also refuses an RTP packet whose absolute
+// send time precedes the takeover. That misses RTCP, a stream that sends nothing for that second, and Firefox's audio.
 func TestNewOwnerRefusesReplayWithoutSendTimeFromJustBeforeTakeover(t *testing.T) {
 	expectedfailure.Mark(t, "a standby lacks the indexes of the last packets, and Firefox's audio has no absolute send time")
 	checkReplayAfterTakeover(t, 0, true)

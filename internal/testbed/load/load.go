@@ -1,5 +1,3 @@
-// Package load runs a scenario in real time: synthetic participants on real
-// sockets, behind links emulated in user space, against real server processes.
 package load
 
 import (

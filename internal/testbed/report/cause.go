@@ -12,7 +12,7 @@ import (
 // from the records, and affects no metric.
 type Cause string
 
-// The causes. docs/measurement.md lists the evidence for each.
+// The causes. The package comment lists the evidence for each.
 const (
 	CauseFailover         Cause = "failover"
 	CauseLateJoin         Cause = "late join"

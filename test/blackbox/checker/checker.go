@@ -1,5 +1,5 @@
 // Package checker checks the record of a black-box run against the promises of the README, docs/protocol.md,
-// docs/server-api.md, docs/hosts.md, docs/failover.md and docs/consistency.md. It uses no code of the product.
+// docs/server-api.md, docs/hosts.md, docs/overview.md and docs/operations.md. It uses no code of the product.
 package checker
 
 import (

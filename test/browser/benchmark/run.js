@@ -1,4 +1,6 @@
-// Measures what real browsers display and play. docs/browsers.md describes the modes.
+// Measures what real browsers display and play. The first argument is the mode: `call` measures stalls, delay and lip sync,
+// `join` a joiner's first picture, and `grid` a receiver's CPU with 16 tiles. A call takes about 4 minutes on 5 cores.
+// `--livekit BINARY --livekit-client FILE` runs it against LiveKit. docs/results.md has the figures.
 
 /** @import { Browser } from 'puppeteer-core' */
 /** @import { ShownFrame } from './page/main.js' */
