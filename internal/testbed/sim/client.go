@@ -28,6 +28,7 @@ type client struct {
 	inbox        []datagram
 	sim          *simulation
 	partition    *partition
+	shard        *shard
 	member       *scenario.Participant
 	participant  *harness.Participant
 	random       *rand.Rand
@@ -44,12 +45,12 @@ type client struct {
 func (s *simulation) newClient(member *scenario.Participant, partition *partition) (*client, error) {
 	c := &client{
 		loop: eventloop.New(s.scheduler.Now()), sim: s, partition: partition, member: member, random: rand.New(rand.NewPCG(member.Seed, 1)),
-		index: len(partition.clients), transit: max(member.Up.Delay, s.window),
+		index: len(partition.clients), shard: partition.getShard(len(partition.clients)), transit: max(member.Up.Delay, s.window),
 	}
 	var err error
 	c.participant, err = harness.NewParticipant(harness.ParticipantConfig{
 		Environment: sdk.Environment{Loop: c.loop, Dialer: c, Socket: c, Crypto: simcrypto.NewSuite(c.loop, c.random)},
-		Start:       startTime, Plan: s.plan, Member: member, Keyring: s.keyring, Pool: &partition.pool,
+		Start:       startTime, Plan: s.plan, Member: member, Keyring: s.keyring, Pool: &c.shard.pool,
 		UplinkTransit: c.transit, ChangeAddress: func() { c.generation++ },
 	})
 	return c, err
@@ -70,7 +71,7 @@ func (c *client) runUntil(end eventloop.Time) {
 		c.loop.RunUntil(sent.time)
 		isDropped := sent.generation != c.generation || sent.egress.drawDrop(c.random)
 		c.participant.HandleEgressDatagram(encodeAddress(nodeNetwork, int(sent.source), 0), sent.data, sent.egress.delay, isDropped)
-		c.partition.pool.ReleaseBuffer(sent.data)
+		c.shard.pool.ReleaseBuffer(sent.data)
 	}
 	c.inbox = slices.Delete(c.inbox, 0, count)
 	c.loop.RunUntil(end)
@@ -100,15 +101,19 @@ func (c *client) SendDatagram(destination netip.AddrPort, payload []byte) {
 		return
 	}
 	worker, arrival := c.partition.workers[decodeIndex(destination)], c.loop.Now().Add(c.transit+distance.delay)
-	worker.inbox = insertDatagram(worker.inbox, datagram{
-		time: arrival, source: int32(c.member.Index), generation: c.generation, data: c.partition.pool.ClonePacket(payload),
-	})
-	*worker.dueTime = min(*worker.dueTime, arrival)
+	c.shard.transferDatagram(clientPhase, worker, datagram{time: arrival, source: int32(c.member.Index), generation: c.generation, data: payload})
+}
+
+func (c *client) getShard() *shard { return c.shard }
+
+func (c *client) enqueueDatagram(added datagram) {
+	c.inbox = insertDatagram(c.inbox, added)
+	c.scheduleRun(added.time)
 }
 
 // postToControlPlane calls deliver in the control plane's phase, after the transit.
 func (c *client) postToControlPlane(deliver func()) {
-	c.partition.outbox = append(c.partition.outbox, controlMessage{c.loop.Now().Add(c.transit), deliver})
+	c.shard.outbox = append(c.shard.outbox, controlMessage{c.loop.Now().Add(c.transit), deliver})
 }
 
 // postToClient calls deliver on the client's loop, from the control plane's phase.

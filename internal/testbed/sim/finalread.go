@@ -32,7 +32,10 @@ func (s *simulation) readFinalRosters(pool *threadPool) (rosters []checker.Final
 // waitForRestoration runs the servers, without the clients, until the first instant at which a gateway serves a roster.
 func (s *simulation) waitForRestoration(pool *threadPool) (isServed bool) {
 	for _, partition := range s.partitions {
-		partition.outbox, partition.haveClientsEnded = nil, true
+		partition.haveClientsEnded = true
+		for _, shard := range partition.shards {
+			shard.outbox = nil
+		}
 	}
 	requestRoster := func() {
 		for _, process := range s.gateways {

@@ -9,7 +9,6 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
-	"github.com/curvato/steadycall/internal/testbed/netem"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 	"github.com/curvato/steadycall/internal/transport/ice"
 )
@@ -51,11 +50,9 @@ type partition struct {
 	// workerIndexes are the workers, of each node, that an element of workers drives.
 	workerIndexes []int
 	clients       []*client
-	pool          netem.BufferPool
+	shards        []*shard
 	// workerDueTimes and clientDueTimes hold the end of the first window in which each must run.
 	workerDueTimes, clientDueTimes []eventloop.Time
-	// outbox holds the window's messages to the control plane.
-	outbox []controlMessage
 }
 
 type controlMessage struct {
@@ -68,7 +65,7 @@ type datagram struct {
 	// source is the index of the sending client or node, and generation that of the client's address.
 	source     int32
 	generation uint16
-	// data is from the partition's pool.
+	// data is from the pool of the receiver's shard.
 	data []byte
 	// egress is the delay of the sending node's cluster.node_egress, and the loss on the whole way to the client's link.
 	egress impairment
@@ -94,6 +91,15 @@ func (s *simulation) createPartitions() error {
 			workers: make([]*mediaWorker, nodeCount), workerDueTimes: slices.Repeat([]eventloop.Time{eventloop.Never}, nodeCount),
 		})
 	}
+	for _, p := range s.partitions {
+		shardCount := 1
+		if slices.ContainsFunc(s.plan.Rooms, func(room *scenario.Room) bool {
+			return room.Size > cmp.Or(s.options.maxUnshardedRoomSize, maxUnshardedRoomSize) && s.getPartition(room.Name) == p
+		}) {
+			shardCount = shardsPerPartition
+		}
+		p.createShards(shardCount)
+	}
 	for _, member := range s.plan.Participants {
 		partition := s.getPartition(member.Room.Name)
 		client, err := s.newClient(member, partition)
@@ -105,8 +111,11 @@ func (s *simulation) createPartitions() error {
 	}
 	s.numberWorkers()
 	// The largest partitions start first, so that the threads finish together.
-	s.runOrder = slices.Clone(s.partitions)
-	slices.SortStableFunc(s.runOrder, func(a, b *partition) int { return cmp.Compare(b.estimateCost(), a.estimateCost()) })
+	for _, p := range slices.SortedStableFunc(slices.Values(s.partitions), func(a, b *partition) int {
+		return cmp.Compare(b.estimateCost(), a.estimateCost())
+	}) {
+		s.runOrder = append(s.runOrder, p.shards...)
+	}
 	return nil
 }
 
@@ -141,19 +150,6 @@ func (p *partition) estimateCost() (cost int) {
 		cost += min(client.member.Room.Size, maxTiles)
 	}
 	return cost
-}
-
-func (p *partition) runWindow(end eventloop.Time) {
-	for index, dueTime := range p.workerDueTimes {
-		if dueTime <= end {
-			p.workers[index].runUntil(end)
-		}
-	}
-	for index, dueTime := range p.clientDueTimes {
-		if dueTime <= end && !p.haveClientsEnded {
-			p.clients[index].runUntil(end)
-		}
-	}
 }
 
 // insertDatagram keeps inbox in time order, and in insertion order among equal times.

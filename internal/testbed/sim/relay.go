@@ -23,14 +23,15 @@ func (w *mediaWorker) sendToNode(destination ice.Endpoint, packet []byte) {
 		return
 	}
 	arrival := w.loop.Now().Add(minNodeDelay + path.delay)
-	sent := datagram{time: arrival, source: int32(source.index), isFromNode: true, data: w.partition.pool.ClonePacket(packet)}
+	sent := datagram{time: arrival, source: int32(source.index), isFromNode: true, data: packet}
 	if receiver == w {
 		// Two sections are on one node, whose worker may be iterating over its inbox.
-		w.loop.NewTimer(func() { w.handleDatagram(&sent) }).SetAt(arrival)
+		own := sent
+		own.data = w.shard.pool.ClonePacket(packet)
+		w.loop.NewTimer(func() { w.handleDatagram(&own) }).SetAt(arrival)
 		return
 	}
-	receiver.inbox = insertDatagram(receiver.inbox, sent)
-	*receiver.dueTime = min(*receiver.dueTime, arrival)
+	w.shard.transferDatagram(workerPhase, receiver, sent)
 }
 
 // minNodeDelay is the local network, and the wait for the next pass of the receiving worker.
@@ -38,7 +39,7 @@ const minNodeDelay = relayDelay
 
 // getRandom returns the source of the losses of a datagram that arrives.
 func (w *mediaWorker) getRandom(arrived *datagram) *rand.Rand {
-	if arrived.isFromNode {
+	if arrived.isFromNode || len(w.partition.shards) > 1 {
 		return w.random
 	}
 	return w.instance.sim.clients[arrived.source].random

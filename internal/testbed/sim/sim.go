@@ -8,6 +8,7 @@
 // earlier phase waits for the next window, which is never longer than a client's
 // one-way delay. The clients of some rooms and the workers that may serve them form
 // a partition, so media never crosses partitions, and they run in parallel.
+// The partition of a large room is divided into shards, which run each phase in parallel.
 // A window skips the workers and clients that are not due.
 package sim
 
@@ -55,6 +56,8 @@ type Options struct {
 	LogLevel slog.Level
 	// TracedRoom names a room whose signalling and worker messages are logged.
 	TracedRoom string
+	// maxUnshardedRoomSize replaces the constant in tests, which changes the result.
+	maxUnshardedRoomSize int
 }
 
 // simulation is the state of one run. Partitions only read it.
@@ -73,12 +76,13 @@ type simulation struct {
 	scheduler *eventloop.Loop
 	random    *rand.Rand
 
-	store                *storeCluster
-	nodes, gateways      []*process
-	processes            []*process
-	processesByName      map[string]*process
-	partitions, runOrder []*partition
-	clients              []*client
+	store           *storeCluster
+	nodes, gateways []*process
+	processes       []*process
+	processesByName map[string]*process
+	partitions      []*partition
+	runOrder        []*shard
+	clients         []*client
 }
 
 // Run executes plan and returns its record.
@@ -120,7 +124,7 @@ func (s *simulation) runPlan(ctx context.Context) (*checker.Run, error) {
 	injector := harness.StartFaults(harness.FaultConfig{Loop: faultLoop, Start: startTime, Plan: s.plan, Cluster: copies, ReadClock: faultLoop.Now})
 	s.startOperator(injector)
 	defaultThreadCount := min(runtime.GOMAXPROCS(0), 1+len(s.plan.Participants)/participantsPerThread)
-	pool := newThreadPool(min(cmp.Or(s.options.ThreadCount, defaultThreadCount), len(s.partitions)))
+	pool := newThreadPool(min(cmp.Or(s.options.ThreadCount, defaultThreadCount), len(s.runOrder)))
 	defer pool.close()
 
 	for end := startTime.Add(s.plan.Duration); s.scheduler.Now() < end; {
@@ -149,13 +153,24 @@ func (s *simulation) runPlan(ctx context.Context) (*checker.Run, error) {
 
 func (s *simulation) runWindow(pool *threadPool, end eventloop.Time) {
 	s.scheduler.RunUntil(end)
-	pool.runTasks(len(s.partitions), func(index int) { s.runOrder[index].runWindow(end) })
-	for _, partition := range s.partitions {
-		for _, message := range partition.outbox {
-			s.scheduler.NewTimer(message.deliver).SetAt(max(message.time, end))
+	if len(s.runOrder) == len(s.partitions) {
+		// No datagram leaves its shard, so the phases need no barrier.
+		pool.runTasks(len(s.runOrder), func(index int) {
+			s.runOrder[index].runPhase(workerPhase, end)
+			s.runOrder[index].runPhase(clientPhase, end)
+		})
+	} else {
+		for current := range phaseCount {
+			pool.runTasks(len(s.runOrder), func(index int) { s.runOrder[index].runPhase(current, end) })
 		}
-		clear(partition.outbox)
-		partition.outbox = partition.outbox[:0]
+	}
+	for _, partition := range s.partitions {
+		for _, shard := range partition.shards {
+			for _, message := range shard.outbox {
+				s.scheduler.NewTimer(message.deliver).SetAt(max(message.time, end))
+			}
+			shard.outbox = slices.Delete(shard.outbox, 0, len(shard.outbox))
+		}
 	}
 	for _, process := range s.processes {
 		s.updateQueues(process)

@@ -72,6 +72,33 @@ faults:
 	}
 }
 
+func TestShardedResultIsIndependentOfThreadCount(t *testing.T) {
+	const text = `
+duration: 8s
+cluster: {sfu_nodes: 4, section_size: 3}
+links: {a: {rtt: [20ms, 80ms], loss: 1%, down: {rate: 700kbps}, up: {rate: 500kbps}}}
+rooms:
+  - {size: 8, cameras: 1, links: a, join: {over: 1s}}
+  - {size: 2, cameras: 0, links: a, join: {over: 1s}}
+faults:
+  - {at: 3s, action: kill, target: "sfu:busiest", recover_after: 2s}
+  - {at: 6s, action: rate-limit, rate: 2Mbps, target: "sfu:busiest", recover_after: 1s}
+`
+	expected := runScenario(t, text, Options{ThreadCount: 1, maxUnshardedRoomSize: 4})
+	actual := runScenario(t, text, Options{ThreadCount: 4, maxUnshardedRoomSize: 4})
+	if !slices.ContainsFunc(expected.Records, func(record *checker.Record) bool { return len(record.Paths) > 1 }) {
+		t.Fatal("no participant's media moved to another node")
+	}
+	if !reflect.DeepEqual(expected, actual) {
+		t.Error("1 and 4 threads gave different records")
+	}
+	for _, violations := range actual.Check().Listed {
+		for _, violation := range violations {
+			t.Error(violation)
+		}
+	}
+}
+
 // newIdleSimulation returns a simulation at time 0, of which the caller advances only the control plane.
 func newIdleSimulation(t *testing.T) *simulation {
 	t.Helper()

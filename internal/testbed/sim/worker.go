@@ -30,6 +30,7 @@ const (
 type mediaWorker struct {
 	instance  *instance
 	partition *partition
+	shard     *shard
 	loop      *eventloop.Loop
 	routes    routeTable
 	// firstCore receives every datagram.
@@ -53,6 +54,7 @@ func (i *instance) startWorkers() (fingerprint string) {
 	certificateSeed := i.sim.random.Uint64()
 	for _, partition := range i.sim.partitions {
 		w := &mediaWorker{instance: i, partition: partition, loop: eventloop.New(i.loop.Now()), dueTime: &partition.workerDueTimes[i.process.index]}
+		w.shard = partition.getShard(i.process.index)
 		*w.dueTime, w.random = i.loop.Now(), rand.New(rand.NewPCG(certificateSeed, uint64(1+partition.workerIndexes[0])))
 		if i.limited != nil {
 			w.thread = &workerThread{Thread: i.limited.machine.NewThread(len(partition.workerIndexes)), passTime: i.loop.Now()}
@@ -98,7 +100,7 @@ func (s workerSet) Send(workerIndex int, command mediaplane.Command) {
 }
 
 func (w *mediaWorker) emitEvent(event mediaplane.Event) {
-	w.partition.outbox = append(w.partition.outbox, controlMessage{w.loop.Now(), func() {
+	w.shard.outbox = append(w.shard.outbox, controlMessage{w.loop.Now(), func() {
 		w.instance.traceWorkerMessage(event)
 		handle := func() { w.instance.node.HandleEvent(event) }
 		if limited := w.instance.limited; limited != nil && w.instance.isAlive() {
@@ -126,13 +128,19 @@ func (w *mediaWorker) sendDatagram(destination ice.Endpoint, packet []byte) {
 		distance := client.getDistanceTo(process)
 		loss := impairment{dropProbability: process.device.lossShare}.addHop(process.device.outbound).addHop(distance)
 		arrival := w.lastEgress.Add(distance.delay)
-		client.inbox = insertDatagram(client.inbox, datagram{
+		w.shard.transferDatagram(workerPhase, client, datagram{
 			time: arrival, source: int32(process.index), generation: destination.Address.Port() - firstPort,
-			data:   w.partition.pool.ClonePacket(packet),
+			data:   packet,
 			egress: process.egress.addHop(impairment{dropProbability: loss.dropProbability}),
 		})
-		client.scheduleRun(arrival)
 	}
+}
+
+func (w *mediaWorker) getShard() *shard { return w.shard }
+
+func (w *mediaWorker) enqueueDatagram(added datagram) {
+	w.inbox = insertDatagram(w.inbox, added)
+	*w.dueTime = min(*w.dueTime, added.time)
 }
 
 // applyRateLimit passes the datagrams that arrive by end through the inbound queue of the node's rate-limit fault.
@@ -152,7 +160,7 @@ func (w *mediaWorker) applyRateLimit(end eventloop.Time) {
 	for _, arrived := range queued {
 		w.ingressBytes += netem.GetIPPacketSize(process.mediaAddress, len(arrived.data))
 		if process.device.inbound.drawDrop(w.getRandom(&arrived)) {
-			w.partition.pool.ReleaseBuffer(arrived.data)
+			w.shard.pool.ReleaseBuffer(arrived.data)
 			continue
 		}
 		w.lastIngress = max(w.lastIngress, arrived.time.Add(process.device.inbound.delay))
@@ -166,7 +174,7 @@ func (w *mediaWorker) bufferDatagram(arrived *datagram) {
 	if w.instance.isAlive() && (arrived.isFromNode || canReach(nil, w.instance.process)) && len(w.socketBuffer) < socketBufferPackets {
 		w.socketBuffer = append(w.socketBuffer, *arrived)
 	} else {
-		w.partition.pool.ReleaseBuffer(arrived.data)
+		w.shard.pool.ReleaseBuffer(arrived.data)
 	}
 }
 
@@ -207,7 +215,7 @@ func (w *mediaWorker) runUntil(end eventloop.Time) {
 
 func (w *mediaWorker) handleDatagram(arrived *datagram) {
 	w.firstCore.HandlePacket(arrived.getSourceEndpoint(), arrived.data)
-	w.partition.pool.ReleaseBuffer(arrived.data)
+	w.shard.pool.ReleaseBuffer(arrived.data)
 }
 
 // traceWorkerMessage logs a command or event of the traced room.
