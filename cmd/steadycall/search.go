@@ -27,6 +27,7 @@ func newSearchCommand() *cobra.Command {
 	command.Flags().BoolVar(&options.HasRequests, "requests", false, "Add mutes, blocks, removals, ends, data messages, resumes and further partitions.")
 	command.Flags().BoolVar(&options.HasLimitedCPU, "limited-cpu", false, "Give the nodes too little CPU, and starve several at once.")
 	command.Flags().BoolVar(&options.IsSpread, "spread", false, "Divide every room into sections of one or two members.")
+	command.Flags().BoolVar(&options.HasAudience, "audience", false, "Add an audience to each room, with promotions, demotions and removals.")
 	command.Flags().BoolVar(&options.HasRegions, "regions", false, "Spread the cluster and the members over three regions, and fail whole regions.")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {

@@ -98,11 +98,11 @@ func (r *Run) omitLostReads(roomIndex int, reads []FinalRoster) []FinalRoster {
 // Afterwards, each client must end its call or agree with the final read, and a generation may repeat no version.
 func checkDestroyedRoom(run *Run, roommates []*Subject, final *FinalRoster, lossAt time.Duration, verdict *Verdict) {
 	verdict.DestroyedRooms++
-	earlier := newRosterCheck(run, nil, verdict)
+	var truncated []*Subject
 	for _, subject := range roommates {
-		earlier.roommates = append(earlier.roommates, subject.truncateHistory(lossAt))
+		truncated = append(truncated, subject.truncateHistory(lossAt))
 	}
-	earlier.checkHistories()
+	newRosterCheck(run, truncated, verdict).checkHistories()
 
 	later := newRosterCheck(run, roommates, verdict)
 	later.setFinalRead(run, final)
@@ -141,7 +141,7 @@ func checkVersionsAreUnique(run *Run, roommates []*Subject, verdict *Verdict) {
 			if checks[observed.Generation] == nil {
 				checks[observed.Generation] = newRosterCheck(run, roommates, verdict)
 			}
-			checks[observed.Generation].addChange(logEntry{observed.Change, observed.At, subject.Identity})
+			checks[observed.Generation].addObservedChange(subject, observed)
 		}
 	}
 }

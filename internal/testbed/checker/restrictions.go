@@ -16,7 +16,7 @@ type APICall struct {
 	Span
 	RoomIndex int
 	Operation scenario.Operation
-	// Identity is the target of a mute or removal.
+	// Identity is the target, which an end and a read lack.
 	Identity string
 	// IsRepetition means that an earlier call of the same request may have taken effect.
 	IsRepetition bool
@@ -119,6 +119,9 @@ func findStaleRead(subject *Subject, call *APICall, reads []FinalRoster) string 
 		for _, member := range read.Members {
 			isRestricted := !call.endsMembership() && call.Status != http.StatusNotFound && member.Publishing == protocol.Publishing{} &&
 				(call.Operation != scenario.OperationBlock || member.BlockedSources == protocol.GetAllSources())
+			if call.Operation.ChangesRole() {
+				isRestricted = call.Status != http.StatusNotFound && subject.hasRoleAfter(call, member, read.ReplyAt)
+			}
 			if read.RequestAt > call.End && member.Identity == subject.Identity && !isRestricted {
 				return fmt.Sprintf("the read at %s lists %+v", formatTime(read.RequestAt), member)
 			}

@@ -40,6 +40,8 @@ type logEntry struct {
 	// seenAt is when it was first seen, and witness by whom.
 	seenAt  time.Duration
 	witness string
+	// changesRole marks an update that moves its member into or out of the audience.
+	changesRole bool
 }
 
 // rosterCheck checks promise 1 for one room.
@@ -52,11 +54,18 @@ type rosterCheck struct {
 	reads       []FinalRoster
 	log         *rosterLog
 	storeLossAt time.Duration
-	hasAudience bool
+	// audience holds the roommates with an audience token, by identity.
+	audience map[string]*Subject
 }
 
 func newRosterCheck(run *Run, roommates []*Subject, verdict *Verdict) *rosterCheck {
-	return &rosterCheck{verdict: verdict, roommates: roommates, storeLossAt: run.FindStoreLossTime(), log: &rosterLog{
+	audience := map[string]*Subject{}
+	for _, subject := range roommates {
+		if subject.IsAudience {
+			audience[subject.Identity] = subject
+		}
+	}
+	return &rosterCheck{verdict: verdict, roommates: roommates, audience: audience, storeLossAt: run.FindStoreLossTime(), log: &rosterLog{
 		entries: map[uint64]*logEntry{}, leaves: map[protocol.MemberID]*logEntry{}, privateVersions: map[protocol.MemberID][]uint64{},
 	}}
 }
@@ -75,7 +84,6 @@ func (c *rosterCheck) setFinalRead(run *Run, final *FinalRoster) {
 }
 
 func (c *rosterCheck) checkHistories() *rosterLog {
-	c.hasAudience = slices.ContainsFunc(c.roommates, func(subject *Subject) bool { return subject.IsAudience })
 	c.collectChanges()
 	for _, subject := range c.roommates {
 		c.checkSequence(subject)
@@ -114,17 +122,17 @@ func (c *rosterCheck) addViolation(at time.Duration, format string, arguments ..
 func (c *rosterCheck) collectChanges() {
 	for _, subject := range c.roommates {
 		for _, observed := range subject.Record.History.Changes {
-			c.addChange(logEntry{observed.Change, observed.At, subject.Identity})
+			c.addObservedChange(subject, observed)
 		}
 	}
 	for _, read := range c.reads {
 		for _, change := range read.Changes {
-			c.addChange(logEntry{change, read.ReplyAt, apiReader})
+			c.addChange(logEntry{change: change, seenAt: read.ReplyAt, witness: apiReader})
 		}
 	}
 	if c.final != nil {
 		for _, change := range c.final.Changes {
-			c.addChange(logEntry{change, c.final.ReplyAt, "the final read"})
+			c.addChange(logEntry{change: change, seenAt: c.final.ReplyAt, witness: "the final read"})
 		}
 	}
 	c.log.versions = slices.Sorted(maps.Keys(c.log.entries))
@@ -133,12 +141,8 @@ func (c *rosterCheck) collectChanges() {
 		if entry.change.Kind == protocol.ChangeLeave {
 			c.log.leaves[entry.change.Member.ID] = entry
 		}
-		if member := &entry.change.Member; member.IsAudience {
-			c.log.privateVersions[member.ID] = append(c.log.privateVersions[member.ID], version)
-		} else {
-			c.log.publicVersions = append(c.log.publicVersions, version)
-		}
 	}
+	c.indexVisibility()
 }
 
 // checkSequence requires consecutive versions, except at a snapshot that replaces changes which the servers may lack.
@@ -162,11 +166,13 @@ func (c *rosterCheck) checkSequence(subject *Subject) {
 		if observed.Change.Version != version+1 && !c.maySkip(subject, version, observed.Change.Version) {
 			c.addViolation(observed.At, "%s saw version %d after version %d", subject.Identity, observed.Change.Version, version)
 		}
-		if !isVisible(observed.Change.Member, history.MemberID) {
-			c.addViolation(observed.At, "%s saw version %d, which concerns another member of the audience", subject.Identity, observed.Change.Version)
-		}
+		c.checkView(subject, observed.Change, observed.At)
 		version, at = observed.Change.Version, observed.At
 	}
+}
+
+func (c *rosterCheck) addObservedChange(subject *Subject, observed ObservedChange) {
+	c.addChange(logEntry{change: c.toStoredChange(observed.Change), seenAt: observed.At, witness: subject.Identity})
 }
 
 func (c *rosterCheck) addChange(entry logEntry) {
@@ -187,7 +193,8 @@ func (c *rosterCheck) checkMember(subject *Subject) {
 	}
 	history := &subject.Record.History
 	if !slices.ContainsFunc(history.Snapshot, func(member protocol.Member) bool {
-		return member.ID == history.MemberID && member.Identity == subject.Identity && member.IsAudience == subject.IsAudience
+		hasRole := member.IsAudience == subject.IsAudience || subject.findRequestTime(scenario.OperationPromote) <= history.JoinAckAt
+		return member.ID == history.MemberID && member.Identity == subject.Identity && hasRole
 	}) {
 		c.addViolation(history.JoinAckAt, "the roster that acknowledged the join of %s lacks it as member %d", subject.Identity, history.MemberID)
 	}

@@ -46,7 +46,11 @@ func (a *serverAPI) sendCall(ctx context.Context, gatewayIndex int, room string,
 		Pending []string `json:"pending"`
 	}
 	// Each operation reads as many of the values as it has parameters.
-	err := client.Call(ctx, &body, string(call.Operation), room, call.Identity, "microphone,camera,screen")
+	lastArgument := "microphone,camera,screen"
+	if call.Operation.ChangesRole() {
+		lastArgument = "publish"
+	}
+	err := client.Call(ctx, &body, string(call.Operation), room, call.Identity, lastArgument)
 	refusal, isRefusal := errors.AsType[*protocol.Error](err)
 	_, isPending := errors.AsType[*admin.PendingError](err)
 	switch {

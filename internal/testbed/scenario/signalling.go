@@ -45,14 +45,20 @@ const (
 	OperationBlock  Operation = "block"
 	OperationRemove Operation = "remove"
 	OperationEnd    Operation = "end"
-	OperationRead   Operation = "members"
+	// OperationPromote and OperationDemote add and remove the publish right of a member of the audience.
+	OperationPromote Operation = "promote"
+	OperationDemote  Operation = "demote"
+	OperationRead    Operation = "members"
 )
+
+// ChangesRole reports whether o moves its target into or out of the audience.
+func (o Operation) ChangesRole() bool { return o == OperationPromote || o == OperationDemote }
 
 // Request is a call of the server API, which is repeated until it is confirmed. A mute or block covers every source.
 type Request struct {
 	At        time.Duration
 	Operation Operation
-	// MemberIndex is the position in Room.Members of the target of a mute, block or removal.
+	// MemberIndex is the position in Room.Members of the target, which an end lacks.
 	MemberIndex int
 }
 
@@ -75,9 +81,10 @@ func readSignalling(v value) Signalling {
 			for _, item := range v.listItems() {
 				var request Request
 				item.readFields(fields{
-					"at":        assign(&request.At, readDuration),
-					"operation": assign(&request.Operation, newEnumReader(OperationMute, OperationBlock, OperationRemove, OperationEnd)),
-					"member":    assign(&request.MemberIndex, newIntegerReader(0, maxRoomSize-1)),
+					"at": assign(&request.At, readDuration),
+					"operation": assign(&request.Operation, newEnumReader(OperationMute, OperationBlock, OperationRemove, OperationEnd,
+						OperationPromote, OperationDemote)),
+					"member": assign(&request.MemberIndex, newIntegerReader(0, maxRoomSize-1)),
 				}, "at", "operation")
 				signalling.Requests = append(signalling.Requests, request)
 			}
@@ -91,6 +98,11 @@ func (g *RoomGroup) checkRequestTargets(v value) {
 	for _, request := range g.Signalling.Requests {
 		if slices.ContainsFunc(g.Sizes, func(size Weighted[int]) bool { return request.MemberIndex >= size.Value }) {
 			v.fail("a request has member %d, expected less than the room's size", request.MemberIndex)
+		}
+		if request.Operation.ChangesRole() && slices.ContainsFunc(g.Sizes, func(size Weighted[int]) bool {
+			return request.MemberIndex < size.Value-g.Audience
+		}) {
+			v.fail("a %s request has member %d, expected one of the audience, which is the last %d", request.Operation, request.MemberIndex, g.Audience)
 		}
 	}
 }

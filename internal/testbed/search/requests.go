@@ -19,6 +19,7 @@ const (
 	sectionStreamIndex
 	regionStreamIndex
 	blockStreamIndex
+	audienceStreamIndex
 )
 
 // addKey inserts a key and its value into a YAML mapping.

@@ -112,6 +112,9 @@ func (o Options) DrawSchedule(seed uint64) Schedule {
 		}
 	}
 	schedule.drawBlocks(newRandom(blockStreamIndex))
+	if o.HasAudience {
+		schedule.drawAudience(newRandom(audienceStreamIndex), faultTimes)
+	}
 	if o.HasLimitedCPU {
 		schedule.drawCPUShortage(newRandom(cpuStreamIndex))
 	}

@@ -49,6 +49,8 @@ type Options struct {
 	HasLimitedCPU bool
 	// HasRegions spreads the cluster and the members over three regions, and adds faults of a whole region.
 	HasRegions bool
+	// HasAudience adds an audience to each room, with promotions, demotions and removals of its members.
+	HasAudience bool
 }
 
 // Finding is a schedule that fails, with no room or fault that the failure does not need.

@@ -19,6 +19,10 @@ func TestRandomSchedulesWithLimitedCPUFindNoNewFailure(t *testing.T) {
 	checkSchedules(t, Options{HasLimitedCPU: true}, 20)
 }
 
+func TestRandomAudiencesFindNoNewFailure(t *testing.T) {
+	checkSchedules(t, Options{HasAudience: true, HasRequests: true}, 10)
+}
+
 func checkSchedules(t *testing.T, options Options, scheduleCount uint64) {
 	err := options.Run(t.Context(), 1, scheduleCount, func(finding *Finding) error {
 		t.Errorf("this scenario fails:\n%s", finding.FormatYAML())

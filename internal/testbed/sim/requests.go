@@ -56,6 +56,9 @@ func startOperation(
 	case scenario.OperationBlock:
 		command := protocol.Command{Action: protocol.ActionBlock, Identity: call.Identity, Sources: protocol.GetAllSources()}
 		core.RunCommand(room, command, reply, checkCaller)
+	case scenario.OperationPromote, scenario.OperationDemote:
+		command := protocol.Command{Action: protocol.CommandAction(call.Operation), Identity: call.Identity, Rights: protocol.Rights{CanPublish: true}}
+		core.RunCommand(room, command, reply, checkCaller)
 	case scenario.OperationRemove:
 		core.RemoveMember(room, call.Identity, reply, checkCaller)
 	case scenario.OperationEnd:
