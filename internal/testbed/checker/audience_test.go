@@ -1,9 +1,11 @@
 package checker
 
 import (
+	"net/http"
 	"slices"
 	"testing"
 
+	"github.com/curvato/steadycall/internal/testbed/scenario"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -37,5 +39,42 @@ func TestRosterWithAnAudience(t *testing.T) {
 			r.FinalRosters[0].Members = slices.Delete(r.FinalRosters[0].Members, 1, 2)
 		}, "it lacks [{2 m1"},
 		"member without the claim is hidden": {func(r *Run) { r.Plan.Participants[1].IsAudience = false }, "lacks it as member 2"},
+	})
+}
+
+// newPromotionRun is newAudienceRun with a promotion of m1 at 31 s.
+func newPromotionRun() *Run {
+	run := newAudienceRun()
+	final := &run.FinalRosters[0]
+	final.Members = slices.Clone(final.Members)
+	final.Members[1].IsAudience, final.Version = false, 5
+	change := protocol.RosterChange{Version: 5, Kind: protocol.ChangeUpdate, Member: final.Members[1]}
+	final.Changes = append(final.Changes, change)
+	for index, record := range run.Records {
+		if change.Kind = protocol.ChangeJoin; index == 1 {
+			change.Kind = protocol.ChangeUpdate
+		}
+		record.History.Changes = append(record.History.Changes, ObservedChange{At: 31 * second, Change: change})
+	}
+	run.addCall(scenario.OperationPromote, http.StatusOK)
+	return run
+}
+
+func TestRosterWithAPromotion(t *testing.T) {
+	checkRuns(t, PromiseRoster, newPromotionRun, map[string]runTest{
+		"others see a join": {func(*Run) {}, ""},
+		"no request":        {func(r *Run) { r.APICalls = nil }, "without a request"},
+		"another sees an update": {func(r *Run) {
+			r.Records[3].History.Changes[0].Change.Kind = protocol.ChangeUpdate
+		}, "m3 saw version 5 with kind update, expected join"},
+		"another misses it": {func(r *Run) { r.Records[3].History.Changes = nil }, "m3 never saw version 5"},
+	})
+	checkRuns(t, PromiseRestrictions, newPromotionRun, map[string]runTest{
+		"later read has it": {func(r *Run) { r.addRead(33*second, 5, r.FinalRosters[0].Members...) }, ""},
+		"confirmed without an effect": {func(r *Run) {
+			*r = *newAudienceRun()
+			r.addCall(scenario.OperationPromote, http.StatusOK)
+			r.addRead(33*second, 4, r.FinalRosters[0].Members...)
+		}, "the read at"},
 	})
 }
