@@ -27,7 +27,12 @@ func (n *Node) startReplication() {
 }
 
 func (n *Node) updateWatches() {
-	duties := replication.Duties{ReservedCount: n.reservedCount}
+	duties := replication.Duties{ReservedCount: n.reservedCount, SectionCounts: map[string]int{}}
+	for r := range n.rooms.IterateValues() {
+		if r.hub != nil {
+			r.hub.RaiseSectionCounts(duties.SectionCounts)
+		}
+	}
 	for standby := range n.standbyRooms.IterateValues() {
 		if status := standby.replica.GetStatus(); status.OtherStandby != nil && !status.IsSecond {
 			duties.NextStandbys = append(duties.NextStandbys, status.OtherStandby.Address)

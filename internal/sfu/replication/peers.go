@@ -22,6 +22,8 @@ const (
 	// peers share a failure more thinly, which lets small nodes absorb a large one. Each costs 20 heartbeats a second.
 	MinPeerCount, maxPeerCount = 8, 20
 	participantsPerPeer        = 40
+	// spareCandidateCount is the number of candidates, beyond a room's sections in a region, among which the next one opens.
+	spareCandidateCount = 2
 	// A standby that lacks capacity is replaced by a peer that would stay below maxSuccessorShare of its own. A measured
 	// capacity varies, so with a higher value a nearly full cluster replaces standbys without end.
 	maxSuccessorShare = 0.85
@@ -88,6 +90,8 @@ type Duties struct {
 	ReservedCount int
 	// Owners are the addresses for which it stands by, and NextStandbys those that it would adopt in a takeover.
 	Owners, NextStandbys []string
+	// SectionCounts holds, by region, the most further sections of any room whose roster the node writes.
+	SectionCounts map[string]int
 }
 
 // UpdateWatches extends the candidates past unusable nodes, and sets every heartbeat interval.
@@ -105,7 +109,8 @@ func (s *Peers) UpdateWatches(duties Duties) {
 		if candidate.Region == s.regions.Own {
 			limit = min(max(duties.ReservedCount/participantsPerPeer, MinPeerCount), maxPeerCount)
 		}
-		if usableCounts[candidate.Region] == limit {
+		// Sections open only on candidates, so a large room needs one for each.
+		if usableCounts[candidate.Region] >= max(limit, duties.SectionCounts[candidate.Region]+spareCandidateCount) {
 			continue
 		}
 		s.candidates = append(s.candidates, candidate)

@@ -26,6 +26,9 @@ const (
 	minLocatedCount = 5
 	// loadLag is how long a peer's reported load may lack a section that it has opened.
 	loadLag = 1500 * time.Millisecond
+	// A section opens ahead once the joins of the last openLeadTime would fill a region's space, if they are at least
+	// minSurgeCount. openLeadTime covers an opening between regions. An empty section stays open during such a surge.
+	openLeadTime, minSurgeCount = 2 * time.Second, 16
 )
 
 // AdmitMember chooses the section of a join. admitLocally returns nil if section 0 may take it.
@@ -41,7 +44,11 @@ func (h *Hub) AdmitMember(request *wire.Attach, admitLocally func() *protocol.Er
 	}
 	for _, region := range regions {
 		isOpening := func(s *remoteSection) bool { return s.isOpening() && isInRegion(s.state.Region, region) }
-		switch index, isFound := h.findSpace(region); {
+		index, isFound := h.findSpace(region)
+		if isFound && !h.fitsOneSection(request.SizeHint) {
+			h.openAhead(region, request.SizeHint)
+		}
+		switch {
 		case isFound && index == 0, isInRegion(h.service.Region, region) && h.fitsOneSection(request.SizeHint):
 			return room.Admission{Refusal: admitLocally()}
 		case isFound:
@@ -56,17 +63,76 @@ func (h *Hub) AdmitMember(request *wire.Attach, admitLocally func() *protocol.Er
 
 // findSpace returns the first section in region that admits a further member.
 func (h *Hub) findSpace(region string) (index int, isFound bool) {
-	size, staged := h.service.GetLimits().SectionSize, h.Roster.GetWriter().Staged
-	if isInRegion(h.service.Region, region) && staged.GetSectionSize(0) < min(size, h.GetCapacity()) {
+	if isInRegion(h.service.Region, region) && h.countFreeInWriter() > 0 {
 		return 0, true
 	}
+	size := h.service.GetLimits().SectionSize
 	for s := range h.sections.IterateValues() {
-		if !s.isSilent(h.loop.Now(), lookupTimeout) && isInRegion(s.state.Region, region) &&
-			staged.GetSectionSize(s.index) < min(size, s.status.Capacity) {
+		if isInRegion(s.state.Region, region) && s.countFree(size) > 0 {
 			return s.index, true
 		}
 	}
 	return 0, false
+}
+
+// openAhead records a join in region, and opens the next section there before a surge of joins has to wait for it.
+func (h *Hub) openAhead(region string, roomSizeHint int) {
+	if h.joinTimes == nil {
+		h.joinTimes = map[string][]eventloop.Time{}
+	}
+	size, staged := h.service.GetLimits().SectionSize, h.Roster.GetWriter().Staged
+	times := h.joinTimes[region]
+	h.joinTimes[region] = append(times[len(times)-h.countRecentJoins(region):], h.loop.Now())
+	expectedCount, freeCount := len(h.joinTimes[region]), 0
+	if expectedCount < minSurgeCount {
+		return
+	}
+	if missingCount := roomSizeHint - staged.GetMemberCount(); missingCount > 0 {
+		expectedCount = min(expectedCount, missingCount)
+	}
+	if isInRegion(h.service.Region, region) {
+		freeCount = h.countFreeInWriter()
+	}
+	for s := range h.sections.IterateValues() {
+		switch {
+		case !isInRegion(s.state.Region, region):
+		case s.isOpening():
+			freeCount += size
+		default:
+			freeCount += s.countFree(size)
+		}
+	}
+	if freeCount < expectedCount {
+		h.openSection(region, roomSizeHint)
+	}
+}
+
+// countRecentJoins returns the number of joins in region within openLeadTime.
+func (h *Hub) countRecentJoins(region string) int {
+	expiredCount, _ := slices.BinarySearch(h.joinTimes[region], h.loop.Now().Add(-openLeadTime))
+	return len(h.joinTimes[region]) - expiredCount
+}
+
+// countFreeInWriter returns the number of further members that section 0 admits.
+func (h *Hub) countFreeInWriter() int {
+	return max(0, min(h.service.GetLimits().SectionSize, h.GetCapacity())-h.Roster.GetWriter().Staged.GetSectionSize(0))
+}
+
+// countFree returns the number of further members that the section admits, up to size.
+func (s *remoteSection) countFree(size int) int {
+	if s.isSilent(s.hub.loop.Now(), lookupTimeout) {
+		return 0
+	}
+	return max(0, min(size, s.status.Capacity)-s.hub.Roster.GetWriter().Staged.GetSectionSize(s.index))
+}
+
+// RaiseSectionCounts raises each region's element of counts to the room's number of further sections there.
+func (h *Hub) RaiseSectionCounts(counts map[string]int) {
+	ownCounts := map[string]int{}
+	for s := range h.sections.IterateValues() {
+		ownCounts[s.state.Region]++
+		counts[s.state.Region] = max(counts[s.state.Region], ownCounts[s.state.Region])
+	}
 }
 
 func isInRegion(actual, required string) bool { return required == "" || actual == required }
@@ -147,7 +213,7 @@ func (h *Hub) chooseNode(size int, isEligible func(address string) bool) (addres
 	node, _ := h.service.Peers.ChooseDestination(func(peer *liveness.Peer) float64 {
 		load := peer.Load
 		for s := range h.sections.IterateValues() {
-			if s.askedAddresses != nil && s.state.Owner.Address == peer.Address && h.loop.Now().Sub(s.lookupTime) < loadLag {
+			if s.askedAddresses != nil && s.askedAddresses[len(s.askedAddresses)-1] == peer.Address && h.loop.Now().Sub(s.lookupTime) < loadLag {
 				load.ReservedCount += s.expectedCount
 			}
 		}

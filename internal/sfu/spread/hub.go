@@ -25,6 +25,8 @@ type Hub struct {
 	lastRevision uint64
 	// openRetryTimes holds, by region, when a section may be opened again, after no node has taken one.
 	openRetryTimes map[string]eventloop.Time
+	// joinTimes holds, by region, the admissions of the last openLeadTime in a room that needs further sections.
+	joinTimes map[string][]eventloop.Time
 	// feedTimer is nil until the first feed.
 	feedTimer *eventloop.Timer
 }
@@ -137,7 +139,7 @@ func (h *Hub) RunTick() {
 func (s *remoteSection) closeIfEmpty() {
 	writer, now := s.hub.Roster.GetWriter(), s.hub.loop.Now()
 	switch {
-	case writer.Staged.GetSectionSize(s.index) > 0 || s.members.GetCount() > 0 || s.isOpening():
+	case writer.Staged.GetSectionSize(s.index) > 0 || s.members.GetCount() > 0 || s.isOpening() || s.hub.countRecentJoins(s.state.Region) >= minSurgeCount:
 		s.occupiedTime = now
 	case now.Sub(s.occupiedTime) < emptyTimeout:
 	case !s.isListed():
