@@ -50,6 +50,9 @@ type (
 	// DataUnconfirmed carries the Room's own data messages that were unacknowledged when it ended or lost the data right.
 	// Fields: Messages []protocol.Data.
 	DataUnconfirmed = sdk.DataUnconfirmed
+	// DataRefused carries an own data message that has exceeded the limit of a large room. Nobody receives it.
+	// Fields: Data protocol.Data, Error protocol.Error.
+	DataRefused = sdk.DataRefused
 	// SlotsChanged says which tiles play, and why others are paused.
 	// Fields: Slots protocol.Slots.
 	SlotsChanged = sdk.SlotsChanged

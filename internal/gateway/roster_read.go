@@ -2,10 +2,19 @@ package gateway
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/protocol"
+)
+
+// After a read of over maxUnpacedRecords members and changes, the room's next read waits readPausePerRecord for each,
+// up to maxReadPause. That is a second for a room of 10,000. A shorter pause lets polling take more of the store.
+const (
+	maxUnpacedRecords  = 2000
+	readPausePerRecord = 50 * time.Microsecond
+	maxReadPause       = 2 * time.Second
 )
 
 type rosterCallback = func(roster.Committed, *protocol.Error)
@@ -32,15 +41,24 @@ func (g *Gateway) takeQueuedReads(room string) rosterCallback {
 		for _, done := range callbacks {
 			done(committed, err)
 		}
-		if len(g.queuedReads[room]) == 0 {
-			delete(g.queuedReads, room)
-			return
+		if recordCount := len(committed.Members) + len(committed.Changes); recordCount > maxUnpacedRecords {
+			g.loop.RunAfter(min(time.Duration(recordCount)*readPausePerRecord, maxReadPause), func() { g.startQueuedRead(room) })
+		} else {
+			g.startQueuedRead(room)
 		}
-		// The status may have expired while the requests were queued, as in a pause of this process.
-		g.runAfterStatusExchange(
-			func() { g.readCommitted(room, g.takeQueuedReads(room)) },
-			func(err *protocol.Error) { g.takeQueuedReads(room)(roster.Committed{}, err) })
 	}
+}
+
+// startQueuedRead reads room for its queued requests, if it has any.
+func (g *Gateway) startQueuedRead(room string) {
+	if len(g.queuedReads[room]) == 0 {
+		delete(g.queuedReads, room)
+		return
+	}
+	// The status may have expired while the requests were queued, as in a pause of this process.
+	g.runAfterStatusExchange(
+		func() { g.readCommitted(room, g.takeQueuedReads(room)) },
+		func(err *protocol.Error) { g.takeQueuedReads(room)(roster.Committed{}, err) })
 }
 
 func (g *Gateway) readCommitted(room string, done rosterCallback) {

@@ -157,3 +157,24 @@ func TestResetForgetsOnlyTheSendersWhoseIDsMayBeReused(t *testing.T) {
 		f.receive(protocol.ServerMessage{Joined: reset})
 	}
 }
+
+func TestRefusalDropsOnlyAMessageThatWasSentOnce(t *testing.T) {
+	f := newJoinedFixture(t)
+	receiveRefusal := func(sequence uint32) {
+		f.receive(protocol.ServerMessage{DataRefusal: &protocol.DataRefusal{Sequence: sequence, Error: protocol.Error{Code: protocol.ErrorRateLimited}}})
+	}
+	f.sendTexts("a", "b")
+	receiveRefusal(1)
+	f.receive(newEcho(2))
+	f.sendTexts("c")
+	f.acknowledgeJoin()
+	receiveRefusal(3)
+	var actual []string
+	for _, data := range getSent(f, getData) {
+		actual = append(actual, fmt.Sprintf("%d/%d/%t", data.Sequence, data.FirstPending, data.AcceptsRefusal))
+	}
+	expectEqual(t, "sequence/firstPending/acceptsRefusal", "1/1/true 2/1/false 2/2/false 3/3/true 3/3/false", strings.Join(actual, " "))
+	refusals := getEvents[DataRefused](f)
+	expectEqual(t, "refusals", 1, len(refusals))
+	expectEqual(t, "refused text", "a", refusals[0].Data.Text)
+}

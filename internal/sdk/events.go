@@ -93,6 +93,12 @@ type DataLost struct{}
 // DataUnconfirmed precedes Closed, or the loss of the data right, if the server has not acknowledged Messages. Their recipients may not have them.
 type DataUnconfirmed struct{ Messages []protocol.Data }
 
+// DataRefused reports that an own message has exceeded the room's limit. Nobody receives it, and later ones are still sent.
+type DataRefused struct {
+	Data  protocol.Data
+	Error protocol.Error
+}
+
 // SessionStarted reports the first offer of a media session. The previous session has ended.
 type SessionStarted struct {
 	SessionID uint64
@@ -185,6 +191,7 @@ func (SpeakersChanged) isEvent()   {}
 func (DataReceived) isEvent()      {}
 func (DataLost) isEvent()          {}
 func (DataUnconfirmed) isEvent()   {}
+func (DataRefused) isEvent()       {}
 func (SessionStarted) isEvent()    {}
 func (SessionConnected) isEvent()  {}
 func (PathSelected) isEvent()      {}

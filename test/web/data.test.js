@@ -51,6 +51,22 @@ test('each transmission names the first pending sequence', (context) => {
   assert.deepEqual(actual, ['1/1', '2/1', '3/2', '2/2', '3/2']);
 });
 
+test('a refusal rejects only a message that was sent once', async (context) => {
+  const { browser, room, receiveEcho, receiveJoined, listSentData } = joinRoom(context);
+  const error = { code: 'rate-limited', message: 'the limit' };
+  const [first, second] = [room.sendData('a'), room.sendData('b')];
+  browser.receive({ dataRefusal: { sequence: 1, error } });
+  await assert.rejects(first, error);
+  receiveEcho(2);
+  const third = room.sendData('c');
+  receiveJoined();
+  browser.receive({ dataRefusal: { sequence: 3, error } });
+  receiveEcho(3);
+  await Promise.all([second, third]);
+  const actual = listSentData().map((data) => `${data.sequence}/${data.firstPending}/${Boolean(data.acceptsRefusal)}`);
+  assert.deepEqual(actual, ['1/1/true', '2/1/false', '2/2/false', '3/3/true', '3/3/false']);
+});
+
 test('disconnect sends the whole queue, and leaves after the last echo', async (context) => {
   const { browser, room, receiveEcho, listSentData, countLeaves } = joinRoom(context);
   const messageCount = 300;
@@ -114,7 +130,9 @@ test('input that cannot arrive intact is refused, and uses no sequence number', 
     await rejection;
   }
   void room.sendData('text', { to: [...room.remoteParticipants.values()] });
-  assert.deepEqual(listSentData(), [{ text: 'text', to: [OTHER_ID], sequence: 1, firstPending: 1 }]);
+  assert.deepEqual(listSentData(), [
+    { text: 'text', to: [OTHER_ID], sequence: 1, firstPending: 1, acceptsRefusal: true },
+  ]);
 });
 
 test('a message names a sender who has left, and a gap is reported in its position', (context) => {
@@ -166,7 +184,9 @@ test('an unreliable message is never repeated, and leaves half of the burst', as
   assert.deepEqual(listSentData()[0], { text: '1,2', topic: 'cursor', sequence: 0, reliable: false });
   receiveJoined();
   void room.sendData('reliable');
-  assert.deepEqual(listSentData().slice(sentCount), [{ text: 'reliable', sequence: 1, firstPending: 1 }]);
+  assert.deepEqual(listSentData().slice(sentCount), [
+    { text: 'reliable', sequence: 1, firstPending: 1, acceptsRefusal: true },
+  ]);
   await assert.rejects(room.sendData('x'.repeat(4097), { reliable: false }), { code: 'too-large' });
   await assert.rejects(room.sendData('x', { reliable: /** @type {any} */ ('no') }), { code: 'bad-request' });
 });

@@ -1,4 +1,4 @@
-/** @import { Data, SendMessage } from './protocol.js' */
+/** @import { Data, DataRefusal, SendMessage } from './protocol.js' */
 import { SteadycallError } from './errors.js';
 import {
   countRateUnits,
@@ -74,6 +74,10 @@ export class DataExchange {
   #send;
   #nextSequence = 1;
   #lastSentSequence = 0;
+  /** The highest sequence that has been transmitted on any connection. */
+  #maxSentSequence = 0;
+  /** The sequence that was transmitted exactly once, with acceptsRefusal, or 0. */
+  #refusableSequence = 0;
   /** When the rate limit's token bucket will be full again. */
   #refillTime = 0;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
@@ -98,7 +102,7 @@ export class DataExchange {
   sendData(content) {
     // This firstPending is the longest that a later transmission can have.
     const data = { ...content, sequence: this.#nextSequence, firstPending: this.#nextSequence };
-    const cost = validateData(data, MAX_DATA_BYTES);
+    const cost = validateData({ ...data, acceptsRefusal: true }, MAX_DATA_BYTES);
     this.#nextSequence++;
     return new Promise((resolve, reject) => {
       this.#pendingBySequence.set(data.sequence, {
@@ -148,8 +152,26 @@ export class DataExchange {
       }
       this.#refillTime = Math.max(this.#refillTime, now) + cost * UNIT_INTERVAL_MS;
       this.#lastSentSequence = data.sequence;
-      this.#send({ data: { ...data, firstPending } });
+      if (data.sequence === firstPending)
+        this.#refusableSequence = data.sequence > this.#maxSentSequence ? data.sequence : 0;
+      this.#maxSentSequence = Math.max(this.#maxSentSequence, data.sequence);
+      const acceptsRefusal = data.sequence === this.#refusableSequence;
+      this.#send({ data: { ...data, firstPending, ...(acceptsRefusal && { acceptsRefusal }) } });
     }
+  }
+
+  /**
+   * Rejects a message that has exceeded the room's limit, unless it has been repeated and may still be accepted.
+   * @param {DataRefusal} refusal
+   */
+  handleRefusal({ sequence, error }) {
+    const pending = this.#pendingBySequence.get(sequence);
+    if (!pending || sequence !== this.#refusableSequence) return;
+    this.#pendingBySequence.delete(sequence);
+    pending.reject(new SteadycallError(error.code, error.message));
+    // The server has dropped the later messages, which followed a gap.
+    this.resendPending();
+    this.handleProgress();
   }
 
   /**

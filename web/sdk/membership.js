@@ -156,7 +156,7 @@ export class Membership {
 
   /** @param {ServerMessage} message */
   #handleMessage(message) {
-    const { joined, roster, heartbeat, ack, data, dataGap, error } = message;
+    const { joined, roster, heartbeat, ack, data, dataGap, dataRefusal, error } = message;
     if (joined) this.#isProvisional = Boolean(joined.provisional);
     // A provisional Joined may carry a token that is older than the client's.
     if (joined && !joined.provisional) this.#resumeToken = joined.resumeToken;
@@ -179,6 +179,7 @@ export class Membership {
     if (heartbeat && this.memberId) this.#roster.handleHeartbeat(heartbeat.rosterVersion);
     if (data) this.#handleData(data);
     if (dataGap) this.#dataIndex = dataGap.index;
+    if (dataRefusal) this.data.handleRefusal(dataRefusal);
     if (ack?.updateSequence) this.#announcer.handleAck(ack.updateSequence, ack.rosterVersion);
     if (ack) this.#applyMutes();
     if ((roster || ack) && this.#unappliedVersion > 0) this.#sendApplied(false);

@@ -76,8 +76,10 @@ export const BEACON_STREAM_ID = 'beacon';
 /** @typedef {{sessionId: number, reason: string, keepSession?: boolean}} Rejoin */
 /**
  * @typedef {{from?: number, fromIdentity?: string, fromName?: string, index?: number, sequence: number,
- *   firstPending?: number, to?: number[], topic?: string, text: string, reliable?: boolean}} Data
+ *   firstPending?: number, acceptsRefusal?: boolean, to?: number[], topic?: string, text: string,
+ *   reliable?: boolean}} Data
  */
+/** @typedef {{sequence: number, error: ServerError}} DataRefusal */
 
 /**
  * @typedef {'bad-request' | 'too-large' | 'rate-limited' | 'invalid-token' | 'token-expired' | 'forbidden'
@@ -128,6 +130,7 @@ export const BEACON_STREAM_ID = 'beacon';
  * @property {Encodings} [encodings]
  * @property {Data} [data]
  * @property {{index: number}} [dataGap]
+ * @property {DataRefusal} [dataRefusal]
  * @property {CommandResult} [commandResult]
  * @property {{counts: {kind: string, count: number, from?: number[]}[]}} [reactions]
  * @property {{text: string, last?: boolean}} [fragment]

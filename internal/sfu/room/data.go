@@ -38,6 +38,8 @@ type roomData struct {
 	write      dataWrite
 	unreliable unreliableData
 	loss       lossEvidence
+	// deliveryIdleTime is when the accepted messages no longer count toward maxDeliveryRate.
+	deliveryIdleTime eventloop.Time
 }
 
 type commitWaiter struct {
@@ -105,7 +107,8 @@ func (m *Member) handleData(message protocol.Data) {
 func (m *Member) acceptData(message protocol.Data) {
 	r, log, hasFirstPending := m.room, m.room.data.log, message.FirstPending != 0
 	m.skipEchoedSequences(&message)
-	message.FirstPending = 0
+	acceptsRefusal := message.AcceptsRefusal
+	message.FirstPending, message.AcceptsRefusal = 0, false
 	switch accepted := m.getAcceptedSequence(); {
 	case message.Sequence <= accepted:
 		if a := m.attachment; a != nil && !log.HasEchoAfter(message.From, message.Sequence, a.dataStartIndex) {
@@ -118,7 +121,7 @@ func (m *Member) acceptData(message protocol.Data) {
 		}
 	case log.GetPendingBytes()+datalog.GetSize(&message) > datalog.MaxPendingBytes:
 		m.closeForBacklog()
-	default:
+	case m.chargeDeliveries(&message, acceptsRefusal):
 		m.sender.gapTime = 0
 		log.Append(message, protocol.MemberID(r.rosterVersion))
 		r.service.data.getBudget().CountMessage(datalog.GetSize(&message))

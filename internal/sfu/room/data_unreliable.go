@@ -40,7 +40,7 @@ func (r *Room) relayUnreliable(message protocol.Data) {
 	state.idleTime = max(state.idleTime, now).Add(time.Duration(len(recipients)) * time.Second / maxUnreliableRate)
 	state.relayedBytes += datalog.GetSize(&message)
 	recipients = slices.DeleteFunc(recipients, func(m *Member) bool { return m == nil || m.state.Record.ID == message.From })
-	message.Sequence, message.FirstPending = 0, 0
+	message.Sequence, message.FirstPending, message.AcceptsRefusal = 0, 0, false
 	gatewaylink.SendUnreliable(listConnections(recipients), &message)
 }
 

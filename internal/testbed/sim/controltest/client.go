@@ -79,6 +79,8 @@ type Client struct {
 	DataVersions []uint64
 	// DataGaps holds the length of Data at each DataGap.
 	DataGaps []int
+	// DataRefusals answer the messages of Send that have AcceptsRefusal.
+	DataRefusals []protocol.DataRefusal
 	// ReceivedBytes sums the sizes of all signalling messages.
 	ReceivedBytes int
 	// AckVersion is that of the latest Ack.
@@ -311,6 +313,8 @@ func (c *Client) handleMessage(message *protocol.ServerMessage) {
 		c.pending = slices.DeleteFunc(c.pending, func(m protocol.ClientMessage) bool {
 			return m.Data != nil && message.Data.From == c.MemberID && m.Data.Sequence <= message.Data.Sequence
 		})
+	case message.DataRefusal != nil:
+		c.DataRefusals = append(c.DataRefusals, *message.DataRefusal)
 	case message.DataGap != nil:
 		c.DataGaps, c.dataIndex = append(c.DataGaps, len(c.Data)), message.DataGap.Index
 	case message.Error != nil:
