@@ -63,12 +63,14 @@ type Options struct {
 	// With sfu.tls_cert_file, a certificate for localhost, each SFU also carries media inside TLS.
 	Settings map[string]string
 	// IsPartitionable passes all traffic between processes through relays, which
-	// Process.SetIsolation, the processes' shapers, ZoneRoundTrip and GetPath need.
+	// Process.SetIsolation, the processes' shapers, ZoneRoundTrip, GetPath and GetStreamRate need.
 	IsPartitionable bool
 	// ZoneRoundTrip delays the traffic between processes of different zones.
 	ZoneRoundTrip time.Duration
 	// GetPath, if set, replaces ZoneRoundTrip.
 	GetPath func(a, b *Process) Path
+	// GetStreamRate, if set, limits each direction of each connection between a and b, as TCP's congestion window does. 0 means no limit.
+	GetStreamRate func(a, b *Process) bwe.Bitrate
 	// LogDirectory receives NAME.log of each process; empty means Cluster.Directory.
 	LogDirectory string
 	// Log, if set, receives a copy of every log. It must be safe for concurrent use.

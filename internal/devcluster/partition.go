@@ -186,5 +186,8 @@ func (p *partition) copyStream(input, output net.Conn, source, destination *endp
 	if source != destination {
 		path.Shapers = []*Shaper{&source.Outbound, &destination.Inbound}
 	}
+	if getStreamRate := source.cluster.options.GetStreamRate; getStreamRate != nil {
+		path.Shapers = append(path.Shapers, &Shaper{rateLimit: getStreamRate(source.Process, destination.Process)})
+	}
 	path.CopyStream(output, input)
 }
