@@ -49,7 +49,10 @@ func writeClaim(loop *eventloop.Loop, target store.Store, header Header, owner G
 		})
 	}
 	roomLoader.isExclusive = true
-	transaction := store.Transaction{If: newHeaderCondition(header), Then: []store.Operation{claimed.newPut()}}
+	// The media of a room's members may wait for the claim.
+	transaction := store.Transaction{
+		If: newHeaderCondition(header), Then: []store.Operation{claimed.newPut()}, IsUrgent: header.MemberCount > 0,
+	}
 	// A roster is deleted together with its header, so a room without one has only the Removals that an older program has left.
 	if isNew {
 		transaction.If = append(transaction.If, header.newFloorCondition())

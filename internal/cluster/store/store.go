@@ -13,8 +13,8 @@ const MaxOperations = 128
 
 // Store executes transactions and watches keys.
 type Store interface {
-	// Execute runs transaction atomically and calls done exactly once, within
-	// a short deadline (about 500 ms). It never retries.
+	// Execute runs transaction atomically and calls done exactly once, within a short deadline (about 500 ms).
+	// Only a write to a store that is reachable and has a backlog takes longer, up to 20 s. It never retries.
 	Execute(transaction Transaction, done func(Result, error))
 	// Watch reports the keys under prefix until cancel is called. It survives
 	// outages and compaction by reporting a new snapshot.
@@ -27,6 +27,8 @@ type Transaction struct {
 	If   []Condition
 	Then []Operation
 	Else []Operation
+	// IsUrgent lets a write pass the process's other writes that wait for a store with a backlog.
+	IsUrgent bool
 }
 
 // Condition holds if Key was last written at Revision. Revision 0 means that Key is absent.

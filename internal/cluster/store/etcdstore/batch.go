@@ -3,6 +3,7 @@ package etcdstore
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/curvato/steadycall/internal/cluster/store"
 )
@@ -40,12 +42,15 @@ type batcher struct {
 	mutex         sync.Mutex
 	queue         []queuedRequest
 	inFlightCount int
+	// window is nil unless the bytes in flight are limited.
+	window *writeWindow
 }
 
 type queuedRequest struct {
 	*pb.TxnRequest
-	done     func(*pb.TxnResponse, error)
-	deadline time.Time
+	done        func(*pb.TxnResponse, error)
+	isUrgent    bool
+	enqueueTime time.Time
 }
 
 // NewBatchInterceptor batches the transactions that reach a member from different clients. In a large
@@ -72,7 +77,7 @@ func NewBatchInterceptor(server pb.KVServer) grpc.UnaryServerInterceptor {
 		}
 		var response *pb.TxnResponse
 		result := make(chan error, 1)
-		queue.enqueue(transaction, func(received *pb.TxnResponse, err error) {
+		queue.enqueue(transaction, false, func(received *pb.TxnResponse, err error) {
 			response = received
 			result <- err
 		})
@@ -86,11 +91,25 @@ func NewBatchInterceptor(server pb.KVServer) grpc.UnaryServerInterceptor {
 }
 
 // enqueue calls done, which must not block, from another goroutine.
-func (b *batcher) enqueue(request *pb.TxnRequest, done func(*pb.TxnResponse, error)) {
+func (b *batcher) enqueue(request *pb.TxnRequest, isUrgent bool, done func(*pb.TxnResponse, error)) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.queue = append(b.queue, queuedRequest{request, done, time.Now().Add(requestTimeout)})
-	if b.inFlightCount < b.maxInFlight {
+	index := len(b.queue)
+	for isUrgent && index > 0 && !b.queue[index-1].isUrgent {
+		index--
+	}
+	b.queue = slices.Insert(b.queue, index, queuedRequest{request, done, isUrgent, time.Now()})
+	b.startSlot()
+}
+
+// canSend needs the mutex.
+func (b *batcher) canSend() bool {
+	return len(b.queue) > 0 && (b.window == nil || b.window.hasSpace(b.queue[0], 0))
+}
+
+// startSlot needs the mutex.
+func (b *batcher) startSlot() {
+	if b.inFlightCount < b.maxInFlight && b.canSend() {
 		b.inFlightCount++
 		go b.runSlot()
 	}
@@ -98,26 +117,45 @@ func (b *batcher) enqueue(request *pb.TxnRequest, done func(*pb.TxnResponse, err
 
 // runSlot sends batches until the queue is empty, or until one is so slow that another goroutine has taken the slot.
 func (b *batcher) runSlot() {
-	for batch := b.takeBatch(); batch != nil; batch = b.takeBatch() {
+	for batch, sent := b.takeBatch(); batch != nil; batch, sent = b.takeBatch() {
 		successor := time.AfterFunc(slotTimeout, b.runSlot)
-		b.runBatch(batch)
-		if !successor.Stop() {
+		err := b.runBatch(batch)
+		hasSlot := successor.Stop()
+		if b.window != nil {
+			b.mutex.Lock()
+			b.window.handleResult(sent, err)
+			b.expireRequests()
+			b.startSlot()
+			b.mutex.Unlock()
+		}
+		if !hasSlot {
 			return
 		}
 	}
 }
 
-// takeBatch removes the next batch from the queue. If there is none, the caller's request slot is released.
-func (b *batcher) takeBatch() []queuedRequest {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	for now := time.Now(); len(b.queue) > 0 && now.After(b.queue[0].deadline); b.queue = b.queue[1:] {
-		b.queue[0].done(nil, fmt.Errorf("%w: queued for over %s", store.ErrUnknownOutcome, requestTimeout))
+// expireRequests needs the mutex.
+func (b *batcher) expireRequests() {
+	timeout := requestTimeout
+	if b.window != nil && !b.window.hasFailed {
+		timeout = backlogTimeout
+	}
+	for ; len(b.queue) > 0 && time.Since(b.queue[0].enqueueTime) > timeout; b.queue = b.queue[1:] {
+		b.queue[0].done(nil, fmt.Errorf("%w: queued for over %s", store.ErrUnknownOutcome, timeout))
 	}
 	if len(b.queue) == 0 {
 		b.queue = nil
+	}
+}
+
+// takeBatch removes the next batch from the queue. If there is none, the caller's request slot is released.
+func (b *batcher) takeBatch() (batch []queuedRequest, sent transmission) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.expireRequests()
+	if !b.canSend() {
 		b.inFlightCount--
-		return nil
+		return nil, sent
 	}
 	var count int
 	if b.isReadOnly {
@@ -125,19 +163,26 @@ func (b *batcher) takeBatch() []queuedRequest {
 	} else {
 		count = countIndependent(b.queue, b.maxOperations/2)
 	}
-	batch := b.queue[:count:count]
-	b.queue = b.queue[count:]
-	return batch
+	if b.window != nil {
+		maxCount, byteCount := count, 0
+		for count = 0; count < maxCount && b.window.hasSpace(b.queue[count], byteCount); count++ {
+			byteCount += proto.Size(b.queue[count].TxnRequest)
+		}
+		sent = b.window.addTransmission(byteCount)
+	}
+	batch, b.queue = b.queue[:count:count], b.queue[count:]
+	return batch, sent
 }
 
-func (b *batcher) runBatch(batch []queuedRequest) {
+// runBatch returns the error that each transaction of batch has received.
+func (b *batcher) runBatch(batch []queuedRequest) error {
 	if len(batch) == 1 {
-		batch[0].done(b.send(batch[0].TxnRequest))
-		return
+		response, err := b.send(batch[0].TxnRequest)
+		batch[0].done(response, err)
+		return err
 	}
 	if b.isReadOnly {
-		b.runReads(batch)
-		return
+		return b.runReads(batch)
 	}
 	request := &pb.TxnRequest{Success: make([]*pb.RequestOp, len(batch))}
 	for index, queued := range batch {
@@ -148,8 +193,13 @@ func (b *batcher) runBatch(batch []queuedRequest) {
 		var nested *pb.TxnResponse
 		if err == nil {
 			nested = response.Responses[index].GetResponseTxn()
-			nested.Header = &pb.ResponseHeader{ClusterId: response.Header.ClusterId, Revision: response.Header.Revision}
+			nested.Header = copyHeader(response.Header)
 		}
 		queued.done(nested, err)
 	}
+	return err
+}
+
+func copyHeader(header *pb.ResponseHeader) *pb.ResponseHeader {
+	return &pb.ResponseHeader{ClusterId: header.ClusterId, Revision: header.Revision, RaftTerm: header.RaftTerm}
 }

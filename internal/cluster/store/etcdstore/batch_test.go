@@ -23,7 +23,7 @@ func TestEachTransactionOfABatchGetsTheClusterIDAndRevision(t *testing.T) {
 			t.Errorf("the header is %v and the error %v, expected cluster ID %d and revision %d", response.GetHeader(), err, clusterID, revision)
 		}
 	}
-	queue.runBatch([]queuedRequest{{TxnRequest: &pb.TxnRequest{}, done: checkResponse}, {TxnRequest: &pb.TxnRequest{}, done: checkResponse}})
+	_ = queue.runBatch([]queuedRequest{{TxnRequest: &pb.TxnRequest{}, done: checkResponse}, {TxnRequest: &pb.TxnRequest{}, done: checkResponse}})
 	if responseCount != transactionCount {
 		t.Errorf("%d transactions were answered, expected %d", responseCount, transactionCount)
 	}

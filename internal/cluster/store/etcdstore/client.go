@@ -5,6 +5,7 @@
 package etcdstore
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -19,9 +20,14 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/store"
 )
 
-// requestTimeout bounds Execute on a local network. A write that was forwarded to a dead leader
-// gets no answer, so a shorter one recovers sooner, and fails more requests on a slow disk.
-const requestTimeout = 500 * time.Millisecond
+const (
+	// requestTimeout bounds Execute on a local network, unless the store has a backlog. A write that was forwarded
+	// to a dead leader gets no answer, so a shorter one recovers sooner, and fails more requests on a slow disk.
+	requestTimeout = 500 * time.Millisecond
+	// backlogTimeout bounds a write's wait for the window, and then its wait for a member that answers other requests.
+	// It exceeds etcd's own timeout of a proposal, which is 5 s and two election timeouts.
+	backlogTimeout = 10 * time.Second
+)
 
 // Config configures a Client.
 type Config struct {
@@ -54,24 +60,31 @@ func Open(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	client := &Client{config: config, selector: selector}
-	client.ctx, client.cancel = context.WithCancel(requireLeader(context.Background()))
-	client.reads = client.newBatcher(anyConnection)
-	client.reads.isReadOnly = true
-	client.writes.Store(client.newBatcher(anyConnection))
-	client.running.Go(func() { selector.run(client.ctx) })
-	return client, nil
+	return newClient(config, selector), nil
 }
 
-func (c *Client) newBatcher(maxConnectionNumber uint64) *batcher {
+func newClient(config Config, selector *selector) *Client {
+	client := &Client{config: config, selector: selector}
+	client.ctx, client.cancel = context.WithCancel(requireLeader(context.Background()))
+	sendRead := func(request *pb.TxnRequest) (*pb.TxnResponse, error) {
+		return client.sendRequest(request, sendOptions{timeout: selector.getRequestTimeout(), maxConnectionNumber: anyConnection})
+	}
+	client.reads = &batcher{send: sendRead, maxOperations: store.MaxOperations, maxInFlight: 2, isReadOnly: true}
+	client.writes.Store(client.newWriteBatcher(anyConnection))
+	client.running.Go(func() { selector.run(client.ctx) })
+	return client
+}
+
+func (c *Client) newWriteBatcher(maxConnectionNumber uint64) *batcher {
 	send := func(request *pb.TxnRequest) (*pb.TxnResponse, error) {
-		response, err := c.sendRequest(request, c.selector.getRequestTimeout(), maxConnectionNumber)
-		if err != nil && c.ctx.Err() == nil && !isReadOnly(request) {
+		response, err := c.sendRequest(request, sendOptions{c.selector.getRequestTimeout(), maxConnectionNumber, true})
+		if err != nil && c.ctx.Err() == nil {
 			c.failures.recordFailure(c.config.Logger, err)
 		}
 		return response, err
 	}
-	return &batcher{send: send, maxOperations: store.MaxOperations, maxInFlight: 2}
+	window := &writeWindow{getRequestTimeout: c.selector.getRequestTimeout}
+	return &batcher{send: send, maxOperations: store.MaxOperations, maxInFlight: 2, window: window}
 }
 
 // Close ends all requests and watches.
@@ -90,7 +103,7 @@ func (c *Client) Execute(transaction store.Transaction, done func(store.Result, 
 	if isReadOnly(request) {
 		queue = c.reads
 	}
-	queue.enqueue(request, func(response *pb.TxnResponse, err error) {
+	queue.enqueue(request, transaction.IsUrgent, func(response *pb.TxnResponse, err error) {
 		var result store.Result
 		if err == nil {
 			result = decodeResult(response)
@@ -106,24 +119,38 @@ func (c *Client) Execute(transaction store.Transaction, done func(store.Result, 
 
 // Run is a blocking Execute, for callers without an event loop. It is safe for concurrent use.
 func (c *Client) Run(transaction store.Transaction, timeout time.Duration) (store.Result, error) {
-	response, err := c.sendRequest(encodeTransaction(transaction), timeout, anyConnection)
+	response, err := c.sendRequest(encodeTransaction(transaction), sendOptions{timeout: timeout, maxConnectionNumber: anyConnection})
 	if err != nil {
 		return store.Result{}, err
 	}
 	return decodeResult(response), nil
 }
 
-func (c *Client) sendRequest(request *pb.TxnRequest, timeout time.Duration, maxConnectionNumber uint64) (*pb.TxnResponse, error) {
-	ctx, cancel := context.WithTimeout(c.ctx, timeout)
+type sendOptions struct {
+	timeout             time.Duration
+	maxConnectionNumber uint64
+	// waitsForBacklog restarts timeout at each of the member's replies. See withReplyTimeout.
+	waitsForBacklog bool
+}
+
+func (c *Client) sendRequest(request *pb.TxnRequest, options sendOptions) (*pb.TxnResponse, error) {
+	deadline := time.Now().Add(options.timeout)
+	ctx, cancel := context.WithDeadline(c.ctx, deadline)
 	defer cancel()
 	selected, err := c.selector.waitForSelection(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", store.ErrUnknownOutcome, err)
 	}
-	response, err := selected.endpoint.kv.Txn(ctx, request, grpc.PerRPCCredentials(connectionCheck{selected.endpoint, maxConnectionNumber}))
+	if options.waitsForBacklog {
+		ctx, cancel = selected.endpoint.withReplyTimeout(c.ctx, deadline, options.timeout)
+		defer cancel()
+	}
+	response, err := selected.endpoint.kv.Txn(ctx, request, grpc.PerRPCCredentials(connectionCheck{selected.endpoint, options.maxConnectionNumber}))
 	if err != nil {
+		err = cmp.Or(context.Cause(ctx), err)
 		selected.reportFailure()
 		return nil, fmt.Errorf("%w: member %s: %w", store.ErrUnknownOutcome, selected.endpoint.address, err)
 	}
+	selected.endpoint.recordReply(response.Header)
 	return response, nil
 }

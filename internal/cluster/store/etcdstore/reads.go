@@ -14,7 +14,7 @@ func countConcatenable(queue []queuedRequest, maxOperations int) int {
 }
 
 // runReads sends the reads of batch as one transaction, and gives each request its part of the response.
-func (b *batcher) runReads(batch []queuedRequest) {
+func (b *batcher) runReads(batch []queuedRequest) error {
 	request := &pb.TxnRequest{}
 	for _, queued := range batch {
 		request.Success = append(request.Success, queued.Success...)
@@ -27,8 +27,8 @@ func (b *batcher) runReads(batch []queuedRequest) {
 			continue
 		}
 		end := start + len(queued.Success)
-		header := &pb.ResponseHeader{ClusterId: response.Header.ClusterId, Revision: response.Header.Revision}
-		queued.done(&pb.TxnResponse{Header: header, Succeeded: true, Responses: response.Responses[start:end:end]}, nil)
+		queued.done(&pb.TxnResponse{Header: copyHeader(response.Header), Succeeded: true, Responses: response.Responses[start:end:end]}, nil)
 		start = end
 	}
+	return err
 }

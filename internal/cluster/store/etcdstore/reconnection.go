@@ -47,6 +47,6 @@ func (c *Client) allowOpenConnections() {
 	count := c.selector.connectionCount.Load()
 	if c.maxConnectionNumber.Swap(count) != count {
 		// The writes that are already queued keep the previous limit.
-		c.writes.Store(c.newBatcher(count))
+		c.writes.Store(c.newWriteBatcher(count))
 	}
 }

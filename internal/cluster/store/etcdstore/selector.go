@@ -52,6 +52,9 @@ type endpoint struct {
 	kv         pb.KVClient
 	// connectionNumber is that of its latest TCP connection.
 	connectionNumber atomic.Uint64
+	// latestReply is nil before the first.
+	latestReply       atomic.Pointer[reply]
+	isRequestingReply atomic.Bool
 }
 
 // selection is the member that receives requests until one of them fails.
@@ -224,9 +227,10 @@ func (s *selector) probeMember(ctx context.Context, member *endpoint, margin tim
 	ctx, cancel := context.WithTimeout(ctx, s.getRequestTimeout()+margin)
 	defer cancel()
 	startTime := time.Now()
-	_, err := member.kv.Range(ctx, &pb.RangeRequest{Key: []byte(schema.ProbeKey), CountOnly: true})
+	response, err := member.kv.Range(ctx, &pb.RangeRequest{Key: []byte(schema.ProbeKey), CountOnly: true})
 	if err == nil {
 		s.readLatency.AddSample(time.Since(startTime))
+		member.recordReply(response.Header)
 	}
 	return err
 }
