@@ -2,17 +2,22 @@ package member
 
 import (
 	"cmp"
+	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"net/url"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
@@ -40,6 +45,8 @@ const (
 	maxRequestBytes = 8 << 20
 	// streamWorkerCount goroutines keep their grown stacks between requests. Further requests, and watches beyond it, get new ones.
 	streamWorkerCount = 256
+	// raftReadTimeout is that of etcd's own server. The largest request is a snapshot of the database.
+	raftReadTimeout = 5 * time.Minute
 )
 
 var errListenAddress = errors.New("store.listen")
@@ -49,19 +56,12 @@ func getRaftURL(address string) url.URL {
 }
 
 func (m *Member) newEtcdConfig(directory string) (*embed.Config, error) {
-	// etcd binds only to IP addresses.
-	listenAddress, err := net.ResolveTCPAddr("tcp", m.config.ListenAddress)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", errListenAddress, err)
-	}
-	if listenAddress.IP == nil {
-		listenAddress.IP = net.IPv4zero // A wildcard listener of Go accepts IPv6 too.
-	}
 	files, hostname := m.tlsFiles, pki.GetRoleHostname(config.RoleStore)
 	etcdConfig := embed.NewConfig()
 	etcdConfig.Name = m.config.Address
 	etcdConfig.Dir = directory
-	etcdConfig.ListenPeerUrls = []url.URL{getRaftURL(listenAddress.String())}
+	// serveRaft replaces etcd's server, which has no hook for compression.
+	etcdConfig.ListenPeerUrls = nil
 	etcdConfig.AdvertisePeerUrls = []url.URL{getRaftURL(m.config.Address)}
 	etcdConfig.InitialCluster = etcdConfig.InitialClusterFromName(etcdConfig.Name)
 	// serveClients opens the client port, once that is safe.
@@ -70,6 +70,7 @@ func (m *Member) newEtcdConfig(directory string) (*embed.Config, error) {
 	etcdConfig.PeerTLSInfo = transport.TLSInfo{
 		CertFile: files.Certificate, KeyFile: files.Key, TrustedCAFile: files.CA,
 		ClientCertAuth: true, SkipClientSANVerify: true, ServerName: hostname, AllowedHostnames: []string{hostname},
+		MinVersion: tls.VersionTLS13,
 	}
 	// etcd loads the files after it has opened the Raft listener, and leaks that on an error.
 	if _, err := etcdConfig.PeerTLSInfo.ServerConfig(); err != nil {
@@ -123,11 +124,47 @@ func (m *Member) startInstance(directory, initialCluster string) (*instance, err
 	}
 	running := &instance{member: m, directory: directory, isJoining: isJoining, backoffs: map[string]admissionBackoff{}}
 	etcdConfig.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newEtcdLogger(m.config.Logger, running.verifyConditions))
+	if running.raftListener, err = m.listenForRaft(&etcdConfig.PeerTLSInfo); err != nil {
+		return nil, err
+	}
 	if running.etcd, err = embed.StartEtcd(etcdConfig); err != nil {
+		_ = running.raftListener.Close()
 		return nil, fmt.Errorf("start etcd: %w", err)
 	}
 	running.server, running.startTime = running.etcd.Server, time.Now()
+	running.serveRaft()
 	return running, nil
+}
+
+// listenForRaft returns a listener with the checks of certificates and the timeouts that etcd's own has.
+func (m *Member) listenForRaft(tlsInfo *transport.TLSInfo) (net.Listener, error) {
+	address, err := net.ResolveTCPAddr("tcp", offsetPort(m.config.ListenAddress, raftPortOffset))
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errListenAddress, err)
+	}
+	listener, err := transport.NewListenerWithOpts(address.String(), "https",
+		transport.WithTLSInfo(tlsInfo), transport.WithTimeout(rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout))
+	if err != nil {
+		return nil, fmt.Errorf("start etcd: %w", err)
+	}
+	return listener, nil
+}
+
+func (i *instance) serveRaft() {
+	isDistant := func() bool { return i.member.addRoundTrips(0, 1) >= minCompressionRoundTrip }
+	i.raftServer = &http.Server{
+		Handler:     compressStreams(etcdhttp.NewPeerHandler(i.etcd.GetLogger(), i.server), isDistant),
+		ReadTimeout: raftReadTimeout,
+		ErrorLog:    slog.NewLogLogger(i.member.config.Logger.Handler(), slog.LevelDebug),
+	}
+	go func() { _ = i.raftServer.Serve(i.raftListener) }()
+}
+
+// closeEtcd stops etcd and releases the Raft port.
+func (i *instance) closeEtcd() {
+	i.etcd.Close()
+	// Serve may not have taken the listener yet.
+	_, _ = i.raftServer.Close(), i.raftListener.Close()
 }
 
 func (i *instance) serveClients() error {

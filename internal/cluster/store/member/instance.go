@@ -3,6 +3,8 @@ package member
 import (
 	"context"
 	"errors"
+	"net"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,11 +27,14 @@ const (
 
 // instance is one run of etcd, under one Raft identity.
 type instance struct {
-	member    *Member
-	etcd      *embed.Etcd
-	server    *etcdserver.EtcdServer
-	directory string
-	startTime time.Time
+	member *Member
+	etcd   *embed.Etcd
+	server *etcdserver.EtcdServer
+	// raftServer serves the other members on raftListener.
+	raftServer   *http.Server
+	raftListener net.Listener
+	directory    string
+	startTime    time.Time
 	// earlierLogs describe the other generations.
 	earlierLogs []recovery.Log
 	// isCaughtUp means that the member has applied every entry that was committed
@@ -70,7 +75,7 @@ func (i *instance) close() {
 	if i.clientServer != nil {
 		i.clientServer.Stop()
 	}
-	i.etcd.Close()
+	i.closeEtcd()
 }
 
 // checkCaughtUp sets isCaughtUp once a linearizable read succeeds. etcd's own readiness signal

@@ -132,7 +132,7 @@ func (i *instance) admitLearner(ctx context.Context, oldIdentity *membership.Mem
 	defer cancel()
 	if oldIdentity != nil {
 		// The removal stops Raft until the writes to the old identity's streams have ended.
-		abortStalledConnections(i.etcd.Peers[0].Addr().(*net.TCPAddr).Port, i.member.addRoundTrips(electionTimeout, electionRoundTripCount))
+		abortStalledConnections(i.raftListener.Addr().(*net.TCPAddr).Port, i.member.addRoundTrips(electionTimeout, electionRoundTripCount))
 		if _, err := i.server.RemoveMember(ctx, uint64(oldIdentity.ID)); err != nil {
 			return fmt.Errorf("remove the old identity of %s: %w", waiting.Address, err)
 		}

@@ -207,7 +207,7 @@ func (w *waiter) runStart(start func() (*instance, error)) (*instance, error) {
 	var isSettled atomic.Bool
 	err := w.member.disk.runWrite(diskHangTimeout, func() (err error) {
 		if running, err = start(); err == nil && isSettled.Swap(true) {
-			running.etcd.Close()
+			running.closeEtcd()
 			return w.member.disk.removeGeneration(filepath.Base(running.directory))
 		}
 		return err
