@@ -1,5 +1,5 @@
-package search
-
+// Package search runs random fault schedules in the simulator and minimizes those that fail.
+//
 // Each seed draws a cluster of 2 to 5 nodes, a quarter of them nearly full, two or three small rooms on slow links, and up
 // to six overlapping faults. They are timed to strike joins, leaves, takeovers and ICE restarts in progress. Half of the
 // rooms have clients without the fallback stream.
@@ -26,3 +26,4 @@ package search
 // rolled-back disk is no copy, since nothing proves it current. The promises still hold until that fault. After it, each
 // client must end its call or agree with the final read, and no generation may repeat a version, unless a rollback has left
 // no node or gateway to witness it. While every node runs, only a commit that no node or client has learned of may be lost.
+package search

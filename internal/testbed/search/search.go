@@ -1,4 +1,3 @@
-// Package search runs random fault schedules in the simulator and minimizes those that fail.
 package search
 
 import (

@@ -1,6 +1,17 @@
-package sim
-
-// The simulator's models of what it does not run.
+// Package sim runs a scenario in virtual time, on the production gateway core,
+// node control plane, media workers and client core. The store, the networks
+// and the cryptography are models. One seed gives one result on any number of threads.
+//
+// Time advances in windows of three phases: the control plane (gateways,
+// control loops and store) on one thread; then the media workers; then the
+// clients. A message to a later phase arrives within the same window. One to an
+// earlier phase waits for the next window, which is never longer than a client's
+// one-way delay. The clients of some rooms and the workers that may serve them form
+// a partition, so media never crosses partitions, and they run in parallel.
+// The partition of a large room is divided into shards, which run each phase in parallel.
+// A window skips the workers and clients that are not due.
+//
+// # Models
 //
 //   - DTLS and SRTP: real flights, sizes and retransmission; no cryptography.
 //   - Connections between servers: TCP with 0.1 to 1 ms of latency, plus the distance. A new connection takes two round
@@ -28,3 +39,4 @@ package sim
 // The model is optimistic for nodes far below one core, where small batches make a real packet cost two to three times as
 // much. A room's name selects its worker. If any room has over 32 members, all workers of a node are modelled as equally
 // loaded, and the run uses one thread. Otherwise it uses at most one thread for each worker of a node.
+package sim

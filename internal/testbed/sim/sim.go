@@ -1,15 +1,3 @@
-// Package sim runs a scenario in virtual time, on the production gateway core,
-// node control plane, media workers and client core. The store, the networks
-// and the cryptography are models. One seed gives one result on any number of threads.
-//
-// Time advances in windows of three phases: the control plane (gateways,
-// control loops and store) on one thread; then the media workers; then the
-// clients. A message to a later phase arrives within the same window. One to an
-// earlier phase waits for the next window, which is never longer than a client's
-// one-way delay. The clients of some rooms and the workers that may serve them form
-// a partition, so media never crosses partitions, and they run in parallel.
-// The partition of a large room is divided into shards, which run each phase in parallel.
-// A window skips the workers and clients that are not due.
 package sim
 
 import (
