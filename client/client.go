@@ -41,6 +41,8 @@ type Options struct {
 	Fallback VideoConfig
 	// VideoSlots is the most tiles that can play at once; 0 means protocol.DefaultVideoSlots.
 	VideoSlots int
+	// ReceivesAllAudio receives the eight loudest microphones instead of three, for a recorder or a transcriber.
+	ReceivesAllAudio bool
 	// IsSignallingOnly joins for the roster and data messages, without media.
 	IsSignallingOnly bool
 	// HTTPClient opens the WebSockets; nil means http.DefaultClient.
@@ -138,8 +140,9 @@ func (r *Room) buildConfig(options Options) sdk.Config {
 			Capabilities:     profile.Capabilities{HasAudioRED: true, HasAudioNACK: true, HasULPFEC: true, HasCapture: true},
 			HandleAudioFrame: r.delivery.queueAudio, HandleVideoFrame: r.delivery.queueVideo,
 		},
-		HandleEvent: r.handleEvent,
+		HandleEvent: r.handleEvent, HandleInterruption: func(event AudioInterrupted) { r.delivery.queueEvent(event) },
 	}
+	config.Downlink.Capabilities.HasAllAudio = options.ReceivesAllAudio
 	if options.HandleShownFrame != nil {
 		config.HandleShownFrame, config.Downlink.Capabilities.HasPlayoutDelay = r.delivery.queueShownVideo, true
 	}

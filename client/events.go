@@ -30,6 +30,12 @@ type (
 	// RoomStateChanged carries the lock, the waiting room's switch, the blocked sources and the room's attributes.
 	// Fields: State protocol.RoomState.
 	RoomStateChanged = sdk.RoomStateChanged
+	// RecordingChanged reports that the room's recorder has joined or left. It also follows Joined in a recorded room.
+	// Fields: IsRecording bool.
+	RecordingChanged = sdk.RecordingChanged
+	// AudioInterrupted follows a period of over 250 ms in which a failure, of any node or of the own link, may have cost audio.
+	// Fields: StartTime Time, EndTime Time.
+	AudioInterrupted = sdk.AudioInterrupted
 	// AudienceChanged carries the counts of the audience, whose members are in no roster but their own.
 	// Fields: Audience protocol.Audience.
 	AudienceChanged = sdk.AudienceChanged
@@ -140,7 +146,7 @@ type delivery struct {
 	suspendedSlots  map[int]bool
 	keyframeTimer   *eventloop.Timer
 	requestKeyframe func(slot int)
-	audioTimelines  [profile.AudioSlotCount]slotTimeline
+	audioTimelines  [profile.MaxAudioSlotCount]slotTimeline
 	videoTimelines  [protocol.MaxVideoSlots + profile.MaxFallbackSlots]slotTimeline
 }
 

@@ -41,7 +41,7 @@ type Room struct {
 	// speakers is the server's latest list.
 	speakers                     protocol.Speakers
 	audioClock, screenAudioClock audioClock
-	canPublish                   bool
+	canPublish, isRecording      bool
 	// declaredSources are those that Options.Publishing or any SetPublishing has listed.
 	declaredSources protocol.Publishing
 }
@@ -80,6 +80,7 @@ func (r *Room) handleEvent(event sdk.Event) {
 		return
 	}
 	r.delivery.queueEvent(copyEvent(event))
+	r.reportRecording(event)
 	if r.affectsSpeakers(event) {
 		r.reportSpeakers()
 	}

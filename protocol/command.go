@@ -63,6 +63,11 @@ const (
 	ActionUnlock             CommandAction = "unlock"
 	ActionEnableWaitingRoom  CommandAction = "enable-waiting-room"
 	ActionDisableWaitingRoom CommandAction = "disable-waiting-room"
+
+	// ActionStartRecording succeeds once a recorder has joined, and otherwise fails with ErrorNoRecorder.
+	ActionStartRecording CommandAction = "start-recording"
+	// ActionStopRecording removes the recorder, if there is one.
+	ActionStopRecording CommandAction = "stop-recording"
 )
 
 // ActionSpec describes the parameters of a CommandAction.
@@ -100,6 +105,8 @@ var actionSpecs = map[CommandAction]ActionSpec{
 	ActionUnlock:             {SetsState: true},
 	ActionEnableWaitingRoom:  {SetsState: true},
 	ActionDisableWaitingRoom: {SetsState: true},
+	ActionStartRecording:     {SetsState: true},
+	ActionStopRecording:      {SetsState: true},
 }
 
 // ListActions returns every CommandAction, in name order.

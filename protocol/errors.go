@@ -19,6 +19,8 @@ const (
 	ErrorNotFound ErrorCode = "not-found"
 	// ErrorNoCapacity refuses a join because the cluster or the room's node is full.
 	ErrorNoCapacity ErrorCode = "no-capacity"
+	// ErrorNoRecorder refuses ActionStartRecording because no recorder has joined.
+	ErrorNoRecorder ErrorCode = "no-recorder"
 	// ErrorUnavailable refuses a join because the store or the owner is unreachable.
 	ErrorUnavailable ErrorCode = "unavailable"
 	// ErrorLeft means that the member is no longer in the roster; see Error.LeaveReason.

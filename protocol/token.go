@@ -68,6 +68,8 @@ type AccessClaims struct {
 	Rights Rights `json:"rights"`
 	// IsAudience keeps the member out of the other clients' rosters, until a promotion gives it the publish or host right.
 	IsAudience bool `json:"audienceMember,omitempty"`
+	// IsRecorder must accompany RecorderIdentity, so that a user who chooses an identity cannot become the recorder.
+	IsRecorder bool `json:"steadycall:recorder,omitempty"`
 	// SizeHint is the expected number of members, or 0 if it is unknown.
 	SizeHint int `json:"sizeHint,omitempty"`
 	// Region is the one that the member is nearest to. If it is empty or no node is in it, the gateway's applies.
@@ -195,6 +197,8 @@ func (c *AccessClaims) validate() error {
 		return errors.New("identity is empty")
 	case c.IsAudience && (c.Rights.CanPublish || c.Rights.IsHost || !c.Rights.CanSubscribe):
 		return errors.New("audienceMember needs the subscribe right, and excludes the publish and host rights")
+	case c.IsRecorder != (c.Identity == RecorderIdentity):
+		return fmt.Errorf("identity %q is reserved for the recorder, which can have no other", RecorderIdentity)
 	case c.SizeHint < 0:
 		return fmt.Errorf("sizeHint %d is negative", c.SizeHint)
 	}

@@ -76,6 +76,8 @@ var actionSummaries = map[protocol.CommandAction]string{
 	protocol.ActionUnlock:             "Accept new members again",
 	protocol.ActionEnableWaitingRoom:  "Make new members wait for their admission, except hosts",
 	protocol.ActionDisableWaitingRoom: "Let new members in directly",
+	protocol.ActionStartRecording:     "Have a running 'steadycall record' join a room and record it",
+	protocol.ActionStopRecording:      "Remove a room's recorder",
 }
 
 func newAudienceCommand() *cobra.Command {

@@ -20,6 +20,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/devcluster"
 	"github.com/curvato/steadycall/internal/ops/config"
+	"github.com/curvato/steadycall/internal/recording"
 )
 
 // maxDevWorkers keeps the SFUs of a development cluster from each starting a thread for every core.
@@ -46,6 +47,7 @@ func newDevCommand() *cobra.Command {
 	flags.StringVar(&options.LogDirectory, "log-directory", "", "Directory in which to keep each process's log.")
 	regions := flags.StringSlice("regions", nil, "Regions, such as us,eu,in. Each gets two forwarding nodes and a gateway, and five store members span them.")
 	roundTrip := flags.Duration("region-rtt", 0, "Round trip that is added between the servers of different regions.")
+	recordingDirectory := flags.String("record", "", "Run a recorder, which writes to this `directory` when a host starts a recording.")
 	isVerbose := flags.BoolP("verbose", "v", false, "Copy every process's log to standard error.")
 	isJSON := flags.Bool("json", false, "Describe the cluster as one line of JSON.")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -82,10 +84,17 @@ func newDevCommand() *cobra.Command {
 		} else {
 			err = description.writeText(command.OutOrStdout())
 		}
-		if err == nil {
-			<-ctx.Done()
+		if err != nil {
+			return err
 		}
-		return err
+		if *recordingDirectory != "" {
+			return recording.Serve(ctx, recording.Config{
+				URLs: cluster.GatewayURLs, OutputDirectory: *recordingDirectory, MaxRoomCount: defaultMaxRecordedRooms, Logger: newRecorderLogger(command),
+				GetAdminToken: func() (string, error) { return cluster.AdminToken, nil },
+			})
+		}
+		<-ctx.Done()
+		return nil
 	}
 	return command
 }
@@ -169,7 +178,7 @@ func describeCluster(cluster *devcluster.Cluster) (*clusterDescription, error) {
 
 func (d *clusterDescription) writeText(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "Meeting link: %s\nOpen it once for each participant. Add ?host=true for a host.\n", d.JoinURL)
+	fmt.Fprintf(table, "Meeting link: %s\nOpen it once for each participant. Add ?host=true for a host, who can record if this command has --record.\n", d.JoinURL)
 	fmt.Fprint(table, "Firefox sends no media over loopback: for it, pass --media-ip with this machine's network address.\n\n")
 	for _, process := range d.Processes {
 		// A node's cluster address is the one by which 'admin rooms' names an owner.
@@ -179,7 +188,7 @@ func (d *clusterDescription) writeText(output io.Writer) error {
 		}
 		fmt.Fprintf(table, "%s\tpid %d\t%s\t%s\n", name, process.PID, cmp.Or(process.URL, process.Address), process.LogFile)
 	}
-	fmt.Fprintf(table, "\nStatus page: %sadmin\n\nFor the token and admin commands:\n  export STEADYCALL_URL=%s STEADYCALL_SECRETS_TOKEN_KEY_FILES='%s'\n",
+	fmt.Fprintf(table, "\nStatus page: %sadmin\n\nFor the token, admin and record commands:\n  export STEADYCALL_URL=%s STEADYCALL_SECRETS_TOKEN_KEY_FILES='%s'\n",
 		d.JoinURL, d.GatewayURLs[0], strings.ReplaceAll(d.TokenKeyFile, "'", `'\''`))
 	fmt.Fprintln(table, "\nPress Ctrl-C to stop every process.")
 	return table.Flush()

@@ -62,6 +62,8 @@ func newRootCommand() *cobra.Command {
 		newDevCommand(),
 		exitOnSignal(newTokenCommand()),
 		newAdminCommand(),
+		newRecordCommand(),
+		newComposeCommand(),
 		newKeygenCommand(),
 		exitOnSignal(newConfigCommand()),
 		newBackupCommand(),

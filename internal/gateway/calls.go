@@ -13,15 +13,22 @@ const searchTimeout = 800 * time.Millisecond
 
 // SearchCalls asks every node that is up for the calls that match text. silentNodes names those that have not answered in time.
 func (g *Gateway) SearchCalls(text string, done func(matches []calls.Match, silentNodes []string, err *protocol.Error)) {
+	var matches []calls.Match
+	g.queryNodes(wire.AdminRequest{Action: wire.AdminSearchCalls, SearchText: text}, func(reply wire.AdminReply) {
+		matches = calls.SelectBest(append(matches, reply.Matches...))
+	}, func(silentNodes []string, err *protocol.Error) { done(matches, silentNodes, err) })
+}
+
+// queryNodes sends request to every node that is up, and calls done after the last handleReply.
+func (g *Gateway) queryNodes(request wire.AdminRequest, handleReply func(wire.AdminReply), done func(silentNodes []string, err *protocol.Error)) {
 	if err := g.CheckNodeList(); err != nil {
-		done(nil, nil, err)
+		done(nil, err)
 		return
 	}
-	var matches []calls.Match
 	silentNodes, pendingCount := []string{}, 1
 	finishQuery := func() {
 		if pendingCount--; pendingCount == 0 {
-			done(matches, silentNodes, nil)
+			done(silentNodes, nil)
 		}
 	}
 	for _, node := range g.ListAllNodes() {
@@ -32,11 +39,11 @@ func (g *Gateway) SearchCalls(text string, done func(matches []calls.Match, sile
 			continue
 		}
 		pendingCount++
-		call := g.startCall(wire.AdminRequest{Action: wire.AdminSearchCalls, SearchText: text}, func(reply wire.AdminReply) {
+		call := g.startCall(request, func(reply wire.AdminReply) {
 			if reply.Error != nil {
 				silentNodes = append(silentNodes, node.Name)
 			}
-			matches = calls.SelectBest(append(matches, reply.Matches...))
+			handleReply(reply)
 			finishQuery()
 		})
 		call.timer.SetAfter(searchTimeout)

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 
 	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sdk/watchdog"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -44,6 +45,12 @@ type RosterReplaced struct {
 	Members       []protocol.Member
 	RosterVersion uint64
 }
+
+// RecordingChanged reports that the roster has gained or lost its recorder. Only package client emits it.
+type RecordingChanged struct{ IsRecording bool }
+
+// AudioInterrupted reports a period in which a failure may have cost the client audio. Only package client emits it.
+type AudioInterrupted struct{ StartTime, EndTime eventloop.Time }
 
 // RoomStateChanged reports a new state of the room. It follows Joined unless the state is zero.
 type RoomStateChanged struct{ State protocol.RoomState }
@@ -201,4 +208,6 @@ func (ProtectionChanged) isEvent() {}
 func (Rejoining) isEvent()         {}
 func (Rejoined) isEvent()          {}
 func (RejoinCancelled) isEvent()   {}
+func (RecordingChanged) isEvent()  {}
+func (AudioInterrupted) isEvent()  {}
 func (Closed) isEvent()            {}

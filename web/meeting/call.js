@@ -47,8 +47,9 @@ export function showCall(room, leaveCall) {
   const renderRoomState = () => {
     setText('#room-topic', room.roomState.attributes.topic ?? '');
     setVisible('#room-lock', room.roomState.isLocked);
+    setVisible('#recording', room.isRecording);
   };
-  room.on('roomStateChanged', renderRoomState);
+  room.on('roomStateChanged', renderRoomState).on('recordingChanged', renderRoomState);
   renderRoomState();
   bindPanels((panelId) => panelId === 'chat-panel' && chat.markRead());
   bindShortcuts((message) => showCallError(message, 'shortcuts'));

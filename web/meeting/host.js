@@ -32,7 +32,7 @@ export class HostControls {
   constructor(room) {
     this.#room = room;
     const render = () => this.#renderRoomControls();
-    room.on('localParticipantUpdated', render).on('roomStateChanged', render);
+    room.on('localParticipantUpdated', render).on('roomStateChanged', render).on('recordingChanged', render);
     render();
     bindWaitingList(room, (request, successMessage) => this.#reportResult(request, successMessage));
     bindAudienceList(room, (request, successMessage) => this.#reportResult(request, successMessage));
@@ -59,6 +59,9 @@ export class HostControls {
     setVisible('#host-controls', Boolean(room.localParticipant.rights.host));
     this.#renderToggle('#lock-button', isLocked, (isOn) => room.setLocked(isOn));
     this.#renderToggle('#waiting-room-button', hasWaitingRoom, (isOn) => room.setWaitingRoomEnabled(isOn));
+    this.#renderToggle('#record-button', room.isRecording, (isOn) =>
+      isOn ? room.startRecording() : room.stopRecording(),
+    );
     this.#renderToggle('#block-all-button', blockedSources.includes('microphone'), (isOn) =>
       room.setSourcesBlockedForAll(isOn),
     );

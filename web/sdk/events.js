@@ -48,6 +48,7 @@
  *   participantDisconnected: [participant: RemoteParticipant, reason: LeaveReason],
  *   localParticipantUpdated: [participant: Participant],
  *   waitingParticipantsChanged: [],
+ *   recordingChanged: [isRecording: boolean],
  *   roomStateChanged: [state: RoomState],
  *   audienceChanged: [audience: Audience],
  *   reactionsReceived: [reactions: Reaction[]],

@@ -15,6 +15,7 @@ export const MAX_ROOM_ATTRIBUTE_BYTES = 2048;
 export const MAX_REACTION_BYTES = 40;
 export const MAX_REACTION_BURST = 10;
 export const REACTION_INTERVAL_MS = 200;
+export const RECORDER_IDENTITY = 'steadycall:recorder';
 export const RIGHTS = /** @type {Right[]} */ (['publish', 'subscribe', 'data', 'host']);
 
 /** The m-line index of each uplink. */
@@ -40,7 +41,7 @@ export const BEACON_STREAM_ID = 'beacon';
  * @typedef {'mute' | 'mute-all' | 'remove' | 'end' | 'invite' | 'block' | 'unblock' | 'block-all' | 'unblock-all'
  *   | 'promote' | 'demote' | 'admit' | 'admit-all' | 'raise-hand' | 'lower-hand' | 'lower-all-hands' | 'set-attributes'
  *   | 'set-room-attributes' | 'lock' | 'unlock' | 'enable-waiting-room' | 'disable-waiting-room'
- *   | 'list-audience'} CommandAction
+ *   | 'list-audience' | 'start-recording' | 'stop-recording'} CommandAction
  */
 /**
  * @typedef {{sequence: number, action: CommandAction, identity?: string, sources?: Partial<Publishing>,
@@ -83,7 +84,7 @@ export const BEACON_STREAM_ID = 'beacon';
 
 /**
  * @typedef {'bad-request' | 'too-large' | 'rate-limited' | 'invalid-token' | 'token-expired' | 'forbidden'
- *   | 'no-capacity' | 'unavailable' | 'left' | 'stale-attempt' | 'not-found' | 'room-locked'} ServerErrorCode
+ *   | 'no-capacity' | 'unavailable' | 'left' | 'stale-attempt' | 'not-found' | 'room-locked' | 'no-recorder'} ServerErrorCode
  */
 
 /**

@@ -2,6 +2,7 @@
 /** @import { RoomEvents } from './events.js' */
 /** @import { Data, LeaveReason, Member, SendMessage, Tile, TileState } from './protocol.js' */
 import { RemoteParticipant } from './participant.js';
+import { RECORDER_IDENTITY } from './protocol.js';
 import { SlotRouter } from './slots.js';
 import { StallMeter } from './stall-meter.js';
 import { Subscriber } from './subscriber.js';
@@ -16,6 +17,8 @@ export class RemoteMembers {
   slotRouter = new SlotRouter((error) => this.#events.emit('error', error));
   subscriber;
   stallMeter = new StallMeter();
+  /** The ID of the room's recorder, which is no participant, or 0. */
+  recorderId = 0;
   #events;
   #handleBlockedPlayback;
   /**
@@ -47,11 +50,13 @@ export class RemoteMembers {
     for (const [memberId, { identity }] of [...this.participants, ...this.waitingParticipants]) {
       if (identities.get(memberId) !== identity) this.removeMember(memberId, 'timeout');
     }
+    if (!members.some(({ identity }) => identity === RECORDER_IDENTITY)) this.#setRecorder(0);
     for (const member of members) this.putMember(member);
   }
 
   /** @param {Member} member A member who joined or changed. */
   putMember(member) {
+    if (member.identity === RECORDER_IDENTITY) return this.#setRecorder(member.id);
     if (member.waiting) return this.#putWaitingMember(member);
     this.#removeWaitingMember(member.id);
     const isNew = !this.participants.has(member.id);
@@ -62,6 +67,13 @@ export class RemoteMembers {
     if (isNew) this.#events.emit('participantConnected', participant);
     this.#updateTracks(participant);
     if (!isNew) this.#events.emit('participantUpdated', participant);
+  }
+
+  /** @param {number} recorderId */
+  #setRecorder(recorderId) {
+    const wasRecording = this.recorderId !== 0;
+    this.recorderId = recorderId;
+    if (wasRecording !== (recorderId !== 0)) this.#events.emit('recordingChanged', !wasRecording);
   }
 
   /** @param {Member} member */
@@ -84,6 +96,8 @@ export class RemoteMembers {
    * @param {LeaveReason} reason
    */
   removeMember(memberId, reason) {
+    // The join of the next recorder follows a replacement.
+    if (memberId === this.recorderId && reason !== 'replaced') this.#setRecorder(0);
     this.#removeWaitingMember(memberId);
     const participant = this.participants.get(memberId);
     if (!participant) return;
@@ -129,6 +143,7 @@ export class RemoteMembers {
     for (const participant of this.participants.values()) this.#unpublishTracks(participant);
     this.participants.clear();
     this.waitingParticipants.clear();
+    this.recorderId = 0;
     this.#tiles = [];
     this.stallMeter.setTracks([]);
     this.subscriber.close();

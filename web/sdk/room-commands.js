@@ -109,6 +109,19 @@ export class RoomCommands extends Emitter {
     await this.#sendCommand({ action: isEnabled ? 'enable-waiting-room' : 'disable-waiting-room' });
   }
 
+  /** Resolves once a recorder has joined. If none does within 4 s, it rejects with the code `no-recorder`. */
+  async startRecording() {
+    await this.#sendCommand({ action: 'start-recording' });
+  }
+
+  /**
+   * Removes the recorder, if there is one.
+   * @returns {Promise<Enforcement>}
+   */
+  async stopRecording() {
+    return this.#sendCommand({ action: 'stop-recording' });
+  }
+
   /** @param {Participant} participant One of `waitingParticipants`. */
   async admitParticipant(participant) {
     await this.#sendCommand({ action: 'admit', identity: getIdentity(participant) });

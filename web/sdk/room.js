@@ -143,6 +143,11 @@ export class Room extends RoomCommands {
     return this.#members.waitingParticipants;
   }
 
+  /** Whether a recorder is in the room. Show that to the user. */
+  get isRecording() {
+    return this.#members.recorderId !== 0;
+  }
+
   /**
    * The other members by ID, in the order in which they joined.
    * @returns {ReadonlyMap<number, RemoteParticipant>}

@@ -39,6 +39,8 @@ const (
 	AdminSendData
 	// AdminSearchCalls addresses a node.
 	AdminSearchCalls
+	// AdminListRecordingRequests asks a node for its rooms that need a recorder.
+	AdminListRecordingRequests
 )
 
 // AdminRequest is an operator's request. Each action is idempotent.
@@ -95,6 +97,8 @@ type AdminReply struct {
 	SenderRights protocol.Rights
 	Coverage     *Coverage
 	Matches      []calls.Match
+	// Rooms answers AdminListRecordingRequests.
+	Rooms []string
 	// AudiencePage answers protocol.ActionListAudience.
 	AudiencePage protocol.AudiencePage
 }

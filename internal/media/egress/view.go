@@ -224,7 +224,7 @@ func (v *view) pairSpeaker() {
 	}
 	speaker := v.tiles[index]
 	audioIndex := r.audio.FindSlot(&speaker.track.Sender.Microphone)
-	if audioIndex < 0 || audioIndex >= len(v.sharpSlots) {
+	if audioIndex < 0 || audioIndex >= len(v.sharpSlots) || r.Config.Capabilities.HasAllAudio {
 		return
 	}
 	switch paired := v.slots[audioIndex]; {

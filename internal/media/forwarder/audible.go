@@ -5,13 +5,10 @@ import (
 	"slices"
 
 	"github.com/curvato/steadycall/internal/media/ingest"
+	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/platform/sliceutil"
 )
-
-// maxAudibleCount is the number of sources that compete for each receiver's audio
-// slots. Without a bound, the cost of open microphones is quadratic in the room's size.
-const maxAudibleCount = 8
 
 // audibleSet holds the loudest sources of a room, whose frames are offered to every receiver.
 // It is the room's ingest.AudioSink.
@@ -38,7 +35,7 @@ func (s *audibleSet) admitSource(now eventloop.Time, source *ingest.Microphone) 
 		s.screen = cmp.Or(s.screen, source)
 		return s.screen == source
 	}
-	if len(s.sources) == maxAudibleCount {
+	if len(s.sources) == profile.MaxAudibleCount {
 		quietest := slices.MinFunc(s.sources, func(first, second *ingest.Microphone) int {
 			return cmp.Or(cmp.Compare(first.GetPriority(now), second.GetPriority(now)), cmp.Compare(first.AudibleTime, second.AudibleTime))
 		})

@@ -35,6 +35,7 @@ const (
 var statusCodes = map[protocol.ErrorCode]int{
 	protocol.ErrorBadRequest: http.StatusBadRequest, protocol.ErrorNotFound: http.StatusNotFound,
 	protocol.ErrorTooLarge: http.StatusRequestEntityTooLarge, protocol.ErrorRateLimited: http.StatusTooManyRequests,
+	protocol.ErrorNoRecorder: http.StatusConflict,
 }
 
 // NewHandler returns the handler of APIPath, for a core that runs on runner until ctx ends. Its server must use tcp.AttachConn.

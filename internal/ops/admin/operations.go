@@ -80,6 +80,9 @@ var operations = addCommandOperations(map[string]operation{
 			done(Roster{committed.Generation, committed.Version, committed.Members, committed.Changes, committed.RoomState}, err)
 		})
 	}),
+	"recording-requests": newReadOperation(nil, func(core *gateway.Gateway, _ []string, done reply) {
+		core.ListRecordingRequests(forwardTo[[]protocol.RecordingRequest](done))
+	}),
 	"audience": newReadOperation([]string{"room", "search?", "raised-hand?", "after?"}, listAudience),
 	"quality": newReadOperation([]string{"room", "identity"}, func(core *gateway.Gateway, values []string, done reply) {
 		core.GetMemberStats(values[0], values[1], func(stats wire.MemberStats, err *protocol.Error) { done(describeQuality(stats), err) })

@@ -89,7 +89,8 @@ func WriteRoster(output io.Writer, roster Roster) error {
 	})
 	room := roster.RoomState
 	if state := listSetNames(map[string]bool{
-		"locked": room.IsLocked, "waiting-room": room.HasWaitingRoom, "microphone-blocked": room.BlockedSources.Microphone,
+		"recording": slices.ContainsFunc(roster.Members, protocol.Member.IsRecorder),
+		"locked":    room.IsLocked, "waiting-room": room.HasWaitingRoom, "microphone-blocked": room.BlockedSources.Microphone,
 		"camera-blocked": room.BlockedSources.Camera, "screen-blocked": room.BlockedSources.Screen,
 	}); err == nil && state != "" {
 		_, err = fmt.Fprintln(output, "Room:", state)

@@ -46,22 +46,22 @@ func (a *audioSlot) handlePacket(packet *rtppacket.Packet) {
 	}
 	switch {
 	case packet.PayloadType == profile.PayloadTypeOpus:
-		a.deliverFrame(packet, packet.Timestamp, packet.Payload)
+		a.deliverFrame(packet, packet.Sequence, packet.Timestamp, packet.Payload)
 	case packet.PayloadType == profile.PayloadTypeAudioRED && r.config.Capabilities.HasAudioRED:
 		blocks, err := red.ParseBlocks(a.blocks[:0], packet.Payload)
 		if err != nil {
 			return
 		}
 		a.blocks = blocks
-		for _, block := range blocks {
+		for index, block := range blocks {
 			if block.PayloadType == profile.PayloadTypeOpus {
-				a.deliverFrame(packet, packet.Timestamp-uint32(block.TimestampOffset), block.Data)
+				a.deliverFrame(packet, packet.Sequence-uint16(len(blocks)-1-index), packet.Timestamp-uint32(block.TimestampOffset), block.Data)
 			}
 		}
 	}
 }
 
-func (a *audioSlot) deliverFrame(packet *rtppacket.Packet, timestamp uint32, data []byte) {
+func (a *audioSlot) deliverFrame(packet *rtppacket.Packet, sequence uint16, timestamp uint32, data []byte) {
 	r := a.receiver
 	unwrapped := a.timestamps.UnwrapTimestamp(timestamp)
 	entry := &a.delivered[unwrapped/minAudioFrameTicks%audioHistoryLength]
@@ -75,7 +75,7 @@ func (a *audioSlot) deliverFrame(packet *rtppacket.Packet, timestamp uint32, dat
 	}
 	r.audioFrame = AudioFrame{
 		Slot: a.index, MemberID: protocol.MemberID(packet.CSRC), IsScreen: packet.IsScreenAudio,
-		Timestamp: timestamp, CaptureTime: a.getCaptureTime(timestamp), Data: data,
+		Sequence: sequence, Timestamp: timestamp, CaptureTime: a.getCaptureTime(timestamp), Data: data,
 	}
 	r.config.HandleAudioFrame(&r.audioFrame)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/sfu/room"
 )
 
 func (n *Node) handleAdminRequest(address string, request *wire.AdminRequest) {
@@ -21,6 +22,8 @@ func (n *Node) handleAdminRequest(address string, request *wire.AdminRequest) {
 		reply(wire.AdminReply{Takeovers: slices.Clone(n.takeovers.recent)})
 	case request.Action == wire.AdminSearchCalls:
 		n.searchCalls(request.SearchText, reply)
+	case request.Action == wire.AdminListRecordingRequests:
+		reply(wire.AdminReply{Rooms: room.ListRecordingRequests(n.listRosters())})
 	case r == nil:
 		n.denyRoom(address, request.Room, request.Epoch)
 	default:

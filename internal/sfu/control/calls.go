@@ -20,12 +20,17 @@ func (n *Node) handleSamples(samples []mediaplane.SessionSample) {
 	}, nil)
 }
 
-func (n *Node) searchCalls(text string, reply func(wire.AdminReply)) {
-	search, rooms := calls.NewSearch(text), make([]*room.Room, 0, n.rooms.GetCount())
+func (n *Node) listRosters() []*room.Room {
+	rooms := make([]*room.Room, 0, n.rooms.GetCount())
 	for r := range n.rooms.IterateValues() {
 		rooms = append(rooms, r.roster)
 	}
-	n.rosters.SearchCalls(rooms, search, func() { reply(wire.AdminReply{Matches: search.ListMatches()}) })
+	return rooms
+}
+
+func (n *Node) searchCalls(text string, reply func(wire.AdminReply)) {
+	search := calls.NewSearch(text)
+	n.rosters.SearchCalls(n.listRosters(), search, func() { reply(wire.AdminReply{Matches: search.ListMatches()}) })
 }
 
 // HandleCallEnd copies call to the standbys, and from a further section also to the holders of the room, whose webhook needs it.

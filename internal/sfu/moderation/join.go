@@ -44,7 +44,7 @@ func DecideJoin(writer *roster.Writer, request roster.Record, now eventloop.Wall
 		record.HandVersion, record.Attributes = previous.HandVersion, previous.Attributes
 	}
 	switch {
-	case rights.IsHost:
+	case rights.IsHost, request.IsRecorder():
 	case previous != nil:
 		record.IsWaiting = previous.IsWaiting && (meeting.HasWaitingRoom || meeting.IsLocked)
 	case meeting.IsLocked:

@@ -15,7 +15,7 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-// listCommands returns a valid command for each action that sets state.
+// listCommands returns a valid command for each action that sets state without a recorder.
 func listCommands(target *client) (commands []command) {
 	for _, action := range protocol.ListActions() {
 		spec, built := action.GetSpec(), command{Action: action}
@@ -31,7 +31,7 @@ func listCommands(target *client) (commands []command) {
 		if spec.MaxAttributeBytes > 0 {
 			built.Attributes = newAttributes("topic", "<b>budget</b>")
 		}
-		if spec.SetsState {
+		if spec.SetsState && action != protocol.ActionStartRecording && action != protocol.ActionStopRecording {
 			commands = append(commands, built)
 		}
 	}

@@ -1,6 +1,8 @@
 package room
 
 import (
+	"cmp"
+
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/sfu/gatewaylink"
@@ -50,7 +52,7 @@ func (r *Room) handleAttach(a *attachment) {
 	}
 	if id == 0 {
 		join, refusal := moderation.DecideJoin(r.writer, *request, r.loop.GetWallTime())
-		section, isAdmitted := r.admitJoin(a, refusal)
+		section, isAdmitted := r.admitJoin(a, cmp.Or(refusal, r.checkRecorderJoin(request)))
 		if !isAdmitted {
 			return
 		}
@@ -133,6 +135,9 @@ func (m *Member) bindAttachment(a *attachment) {
 	}
 	m.media.HandleAttach(request)
 	gatewaylink.SendCommittedData(a.Connection)
+	if m.state.Record.IsRecorder() {
+		r.loop.RunAfter(0, r.confirmRecordingStarts)
+	}
 }
 
 func (m *Member) newJoined() protocol.Joined {

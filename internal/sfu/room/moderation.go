@@ -29,10 +29,16 @@ func (r *Room) runStateCommand(request *wire.AdminRequest, reply func(wire.Admin
 			r.listAudience(command.Query, reply)
 			return
 		}
+		if refusal == nil && command.Action == protocol.ActionStartRecording {
+			r.startRecording(operation, reply)
+			return
+		}
 		if refusal == nil && operation.IsForAll() {
 			refusal = r.sweepBudget.CheckAvailable(r.loop.Now())
 		}
-		if refusal == nil {
+		if refusal == nil && command.Action == protocol.ActionStopRecording {
+			refusal = r.stageRecordingStop(operation)
+		} else if refusal == nil {
 			refusal = operation.StageFirstChange()
 		}
 		if refusal != nil {
@@ -40,6 +46,10 @@ func (r *Room) runStateCommand(request *wire.AdminRequest, reply func(wire.Admin
 			return
 		}
 		first = &staged.GetLog()[len(staged.GetLog())-1]
+	}
+	if command.Action == protocol.ActionStopRecording {
+		r.enforceRestriction(enforcement.Restriction{Version: first.Version, Identities: []string{protocol.RecorderIdentity}}, reply)
+		return
 	}
 	if !operation.IsForAll() {
 		r.confirmCommand(operation, newRestriction(request, first.Version, first.Record.ID), reply)
@@ -75,6 +85,10 @@ func (r *Room) confirmCommand(operation moderation.Operation, restriction enforc
 		r.enforceRestriction(restriction, reply)
 		return
 	}
+	r.confirmStoredCommand(reply)
+}
+
+func (r *Room) confirmStoredCommand(reply func(wire.AdminReply)) {
 	r.holders.RunAfterReplicatedCommit(func() { reply(wire.AdminReply{Enforcement: &wire.Enforcement{IsEnforced: true}}) })
 }
 

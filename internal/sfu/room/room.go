@@ -135,6 +135,7 @@ type Room struct {
 	nextOwnChangeTime eventloop.Time
 	sweepBudget       moderation.SweepBudget
 	serverDataLimiter wire.RateLimiter
+	recordingStarts   []*recordingStart
 	// reactions is nil until the first.
 	reactions *reaction.Counter
 	// takeoverTime is 0 unless the room has come from a replica.

@@ -87,6 +87,6 @@ func (g *nonceGuard) prefetchTrackers(stage int) {
 	case 0:
 		prefetch.Prefix(g, unsafe.Offsetof(g.sentAudio))
 	case 1:
-		prefetch.Object(&g.sentAudio[g.audioSlot][(g.audio[g.audioSlot].highest+1)%audioHistorySize])
+		prefetch.Object(g.getSentAudio(g.audioSlot, g.audio[g.audioSlot].highest+1))
 	}
 }

@@ -16,14 +16,14 @@ func (a *Slots) getNextPacket(source *ingest.Microphone) *audioPacket {
 }
 
 // PrefetchResends is stage 0 of ResendPackets.
-func (a *Slots) PrefetchResends() { prefetch.Fields(a, &a.slots) }
+func (a *Slots) PrefetchResends() { prefetch.Fields(a, &a.storage) }
 
 // PrefetchFrame runs one stage, of 0 to 2, for an imminent ForwardFrame of source; see package prefetch.
 func (a *Slots) PrefetchFrame(stage int, source *ingest.Microphone) {
 	switch stage {
 	case 0:
-		for index := range a.slots {
-			slot := &a.slots[index]
+		for index := range a.storage {
+			slot := &a.storage[index]
 			prefetch.Fields(slot, &slot.packets)
 		}
 	case 1:

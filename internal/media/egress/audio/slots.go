@@ -49,7 +49,9 @@ type Slots struct {
 	link    *transmit.Link
 	video   pairedVideo
 	resends []resendRequest
-	slots   [profile.AudioSlotCount]slotState
+	// slots is storage, except with Capabilities.HasAllAudio.
+	slots   []slotState
+	storage [profile.AudioSlotCount]slotState
 }
 
 // pairedVideo is the video slots, each of which a browser synchronizes with the audio slot of the same index.
@@ -60,8 +62,14 @@ type pairedVideo interface {
 
 // Initialize prepares empty slots that send on link.
 func (a *Slots) Initialize(client *connection.State, link *transmit.Link, video pairedVideo) {
-	a.client, a.link, a.video = client, link, video
+	a.client, a.link, a.video, a.slots = client, link, video, a.storage[:]
+	if client.Config.Capabilities.HasAllAudio {
+		a.slots = make([]slotState, profile.MaxAudioSlotCount)
+	}
 }
+
+// hasAllAudio reports whether no source is left out. A link that is too slow then loses packets, which the client can count.
+func (a *Slots) hasAllAudio() bool { return len(a.slots) > len(a.storage) }
 
 type slotState struct {
 	source   *ingest.Microphone
@@ -132,6 +140,9 @@ func (a *Slots) GetMaxAge(now eventloop.Time) (age time.Duration) {
 // GetBitrate returns the budget for audio, which always covers one speaker.
 func (a *Slots) GetBitrate(now eventloop.Time) bwe.Bitrate {
 	streamCount := max(a.countActive(now), 1)
+	if a.hasAllAudio() {
+		streamCount = len(a.slots)
+	}
 	var extraBitrate bwe.Bitrate
 	for index := range a.slots {
 		if source := a.slots[index].source; source != nil && source.IsScreen && source.IsActive(now) {
@@ -171,7 +182,7 @@ func getPriority(now eventloop.Time, source *ingest.Microphone) float64 {
 
 // chooseSlot returns a slot for a source that has none, or -1 if the others are louder.
 func (a *Slots) chooseSlot(now eventloop.Time, source *ingest.Microphone) int {
-	isFull := a.countActive(now) >= min(max(int(a.link.Estimate.Scale(0.85)/StreamBitrate), 1), len(a.slots))
+	isFull := !a.hasAllAudio() && a.countActive(now) >= min(max(int(a.link.Estimate.Scale(0.85)/StreamBitrate), 1), len(a.slots))
 	best, bestScore := -1, 0.0
 	for index := range a.slots {
 		slot := &a.slots[index]
@@ -218,7 +229,7 @@ func (a *Slots) ForwardFrame(now eventloop.Time, source *ingest.Microphone, f *i
 	if now.Sub(f.CaptureTime) > audioRepairAge && a.client.HasJustStalled(now, connection.LongStallThreshold) {
 		return
 	}
-	if a.exceedsLink(now, source) {
+	if !a.hasAllAudio() && a.exceedsLink(now, source) {
 		a.RemoveSource(source)
 		return
 	}

@@ -1,0 +1,160 @@
+package recording
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/curvato/steadycall/client"
+	"github.com/curvato/steadycall/protocol"
+)
+
+const (
+	tickInterval = 100 * time.Millisecond
+	// keyframeInterval bounds the video that a player decodes for a seek. A shorter one costs every viewer more keyframes.
+	keyframeInterval = 10 * time.Second
+	// requestTimeout bounds the join and the leave, and mediaTimeout the wait for the first media session.
+	requestTimeout = 10 * time.Second
+	mediaTimeout   = 20 * time.Second
+	// emptyRoomTimeout outlasts the reload of a room's only member.
+	emptyRoomTimeout = 15 * time.Second
+	// maxQueuedInputs covers a stall of the disk for about 20 s, in a room at both limits.
+	maxQueuedInputs = 1 << 15
+)
+
+var errSlowDisk = fmt.Errorf("the disk is too slow: %d frames wait to be written", maxQueuedInputs)
+
+// endReasons has the leaves that complete a recording.
+var endReasons = map[protocol.LeaveReason]string{
+	protocol.LeaveRemoved:   "the recording was stopped",
+	protocol.LeaveRoomEnded: "the meeting was ended",
+	protocol.LeaveReplaced:  "another recorder has taken over",
+}
+
+// input is an argument of session.handleInput, with its arrival time.
+type input struct {
+	value       any
+	arrivalTime client.Time
+}
+
+// recorder connects a Room to a session.
+type recorder struct {
+	room    *client.Room
+	session *session
+	// inputs keeps a slow disk from blocking the Room's handlers, which would drop frames unnoticed.
+	inputs   chan input
+	overflow chan struct{}
+}
+
+// startRecorder joins the room of request. After an error it leaves no file.
+func startRecorder(ctx context.Context, config Config, request protocol.RecordingRequest) (*recorder, error) {
+	startTime := client.ReadClock()
+	directory, err := createDirectory(config.OutputDirectory, time.Unix(0, int64(startTime)))
+	if err != nil {
+		return nil, err
+	}
+	r := &recorder{session: newSession(directory, request.Room, startTime), inputs: make(chan input, maxQueuedInputs), overflow: make(chan struct{}, 1)}
+	queueAudio := func(_ *client.Room, frame *client.ReceivedAudio) { r.queueInput(frame) }
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	r.room, err = client.Connect(ctx, client.Options{
+		URLs: config.URLs, Token: request.Token, VideoSlots: protocol.MaxVideoSlots, ReceivesAllAudio: true,
+		HandleEvent:      func(_ *client.Room, event client.Event) { r.queueInput(event) },
+		HandleVideoFrame: func(_ *client.Room, frame *client.ReceivedVideo) { r.queueInput(frame) },
+		HandleAudioFrame: queueAudio, HandleScreenAudioFrame: queueAudio,
+	})
+	if err != nil {
+		directory.discard()
+		return nil, err
+	}
+	return r, nil
+}
+
+func (r *recorder) queueInput(value any) {
+	select {
+	case r.inputs <- input{value, client.ReadClock()}:
+	default:
+		select {
+		case r.overflow <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (r *recorder) getElapsedTime() time.Duration { return client.ReadClock().Sub(r.session.startTime) }
+
+// run records until the recording is stopped, fails, or ctx ends. The recorder has then left the room.
+func (r *recorder) run(ctx context.Context) error {
+	endReason, err := r.writeInputs(ctx)
+	endTime := r.getElapsedTime()
+	finished := make(chan error)
+	go func() { finished <- r.session.finish(endTime, endReason, err) }()
+	leaveContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
+	defer cancel()
+	// If the leave fails, the member has been removed, or times out.
+	_ = r.room.Leave(leaveContext)
+	return <-finished
+}
+
+func (r *recorder) writeInputs(ctx context.Context) (endReason string, err error) {
+	ticks, keyframeTicks := time.Tick(tickInterval), time.Tick(keyframeInterval)
+	hasConnected, occupiedTime := false, time.Duration(0)
+	for err == nil {
+		select {
+		case <-ctx.Done():
+			return "the recorder was shut down", r.drainInputs()
+		case <-r.overflow:
+			return "", errSlowDisk
+		case next := <-r.inputs:
+			switch event := next.value.(type) {
+			case client.Closed:
+				if event.Error != nil && endReasons[event.Error.LeaveReason] != "" {
+					return endReasons[event.Error.LeaveReason], nil
+				}
+				return "", fmt.Errorf("the recorder has lost the room: %w", r.room.GetError())
+			case client.SessionConnected:
+				hasConnected = true
+			}
+			err = r.handleInput(next)
+		case <-keyframeTicks:
+			r.room.RequestKeyframes()
+		case <-ticks:
+			now := r.getElapsedTime()
+			if !r.session.isRoomEmpty() {
+				occupiedTime = now
+			}
+			if now-occupiedTime > emptyRoomTimeout {
+				return "everyone has left", nil
+			}
+			if !hasConnected && now > mediaTimeout {
+				return "", fmt.Errorf("no media connection after %s; the recorder must reach the nodes by UDP", mediaTimeout)
+			}
+			err = errors.Join(r.updateSubscription(now), r.session.handleTick(now))
+		}
+	}
+	return "", err
+}
+
+func (r *recorder) handleInput(next input) error {
+	return r.session.handleInput(next.arrivalTime.Sub(r.session.startTime), next.value)
+}
+
+func (r *recorder) drainInputs() error {
+	for range len(r.inputs) {
+		if err := r.handleInput(<-r.inputs); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *recorder) updateSubscription(now time.Duration) error {
+	if tiles, hasChanged := r.session.chooseTiles(now); hasChanged {
+		// A Closed event follows ErrClosed.
+		if err := r.room.Subscribe(tiles...); !errors.Is(err, client.ErrClosed) {
+			return err
+		}
+	}
+	return nil
+}
