@@ -3,8 +3,6 @@ package process
 import (
 	"bytes"
 	"context"
-	"encoding/json"
-	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -56,12 +54,9 @@ func TestRollingRestartUnderLoadKeepsEveryPromise(t *testing.T) {
 	}
 	err := load.Wait()
 	t.Log(output.String())
-	requireNoError(t, err)
-	var report struct{ Failover struct{ Rejoins int } }
-	content, err := os.ReadFile(reportPath)
-	requireNoError(t, errors.Join(err, json.Unmarshal(content, &report)))
-	if report.Failover.Rejoins > 0 {
-		t.Errorf("%d rejoins, expected none", report.Failover.Rejoins)
+	requireNoError(t, getVerdictError(output.String(), err))
+	if rejoinCount := readReport(t, reportPath).Failover.Rejoins; rejoinCount > 0 {
+		t.Errorf("%d rejoins, expected none", rejoinCount)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -43,14 +44,8 @@ func TestDiskThatHangsAfterStartOfRecoveryDoesNotKeepOthersWaiting(t *testing.T)
 	waitUntil(t, "the probe to hang", func() bool { return !hung.Load().isDiskResponsive() })
 	hung.Load().health.syncStartTime.Store(new(time.Now().Add(-diskHangTimeout)))
 
-	// An ordinary recovery takes about 2 s.
-	const recoveryTimeout = 6 * time.Second
-	for deadline := time.Now().Add(recoveryTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
-		for _, member := range members {
-			if member.GetStatus().IsReady {
-				return
-			}
-		}
-	}
-	t.Fatalf("no member is ready %s after the disk has hung for %s", recoveryTimeout, diskHangTimeout)
+	// The hung member stays blocked until the test ends, so members that wait for it never become ready.
+	waitUntil(t, "a member to become ready", func() bool {
+		return slices.ContainsFunc(members, func(member *Member) bool { return member.GetStatus().IsReady })
+	})
 }

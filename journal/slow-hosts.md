@@ -1,0 +1,12 @@
+# Tests on a slow host
+
+**Problem.** A CI host was 3 to 4 times slower than the development machine, and three tests failed there that had measured its speed.
+[The browser tests](replaced-tests-browser.md) have their own entry. This one is about the Go tests.
+
+**Method.** The race and process stages ran with `GOMAXPROCS=10` on three busy cores. That is harsher than that host: the process stage took 526 s against 265.
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestDiskThatHangsAfterStartOfRecoveryDoesNotKeepOthersWaiting` | It allowed 6 s for a recovery. With 20 copies on two cores, all 20 recovered, after 7 to 21 s; the log shows slow starts of etcd and no wait for the hung member. | It waits for the condition, for up to the package's minute. With `isBlockingRecovery` returning false, it still fails: the bug is a wait without end. |
+| `TestRollingRestartUnderLoadKeepsEveryPromise`, and the tests that use `runReportCommand` | No violation and no rejoin, but `load` called the run invalid, since its generator lagged 70 ms at p99. | That one cause is accepted. Every promise, every other cause of an invalid run, and the tests' own assertions still apply. A slower generator now shows only in benchmarks. |
+| `TestLoadEmulatesRegions`, `TestWipedMemberRejoinsWhileWritesContinue`, `TestStoreSurvivesRandomFaults` | All three failed in one minute in which an `fdatasync` took 8.8 s and the store answered no write within its 500 ms. | None. No real-time test can pass then. |
