@@ -65,6 +65,8 @@ export class MediaSupervisor {
   #packetTime = 0;
   /** False while #packetTime is that of the session's first offer. */
   #hasPacket = false;
+  /** The #packetTime of the latest silence that the standbys were told of. */
+  #reportedPacketTime = -Infinity;
   /** The highest epoch that the server has named as the session's owner. */
   #confirmedEpoch = 0;
   /** When the first of the sessions that have not connected was offered, or Infinity once they have been reported. */
@@ -326,6 +328,10 @@ export class MediaSupervisor {
     if (this.#isClosed || !(this.#isSilent || needsGateway)) return;
     // The first packet can follow the handshake by a round trip. A report before it could justify a false takeover.
     const mediaSilent = this.#isSilent && watchdog.isConnected && (this.#hasPacket || watchdog.isRejoining);
+    if (mediaSilent && now - this.#packetTime >= PROBE_INTERVAL_MS && this.#reportedPacketTime !== this.#packetTime) {
+      this.#reportedPacketTime = this.#packetTime;
+      this.#session?.reportSilence();
+    }
     const needsOwner = needsGateway || !watchdog.isConnected;
     signalling?.probeGateway(mediaSilent, needsOwner, !this.#isSilentFor(REPLY_TIMEOUT_MS));
   }

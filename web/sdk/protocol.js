@@ -70,7 +70,7 @@ export const BEACON_STREAM_ID = 'beacon';
 /** @typedef {{rosterVersion: number, ownerAlive?: boolean, ownerNew?: boolean, storeDown?: boolean}} Heartbeat */
 /** @typedef {{epoch: number, addresses: string[]}} Standby */
 /** @typedef {Standby & {sdp: string}} StandbyOffer */
-/** @typedef {{standby?: Standby, secondStandby?: Standby}} Standbys */
+/** @typedef {{standby?: Standby, secondStandby?: Standby, silenceAddresses?: string[]}} Standbys */
 /** @typedef {{sessionId: number, generation: number, epoch: number, sdp: string} & OfferOptions} Offer */
 /** @typedef {Standbys & {allowsPassive?: boolean, fragment?: boolean}} OfferOptions */
 /** @typedef {{sessionId: number, generation: number, sdp: string}} Answer */
@@ -172,3 +172,6 @@ const BYTES_PER_RATE_UNIT = 2048;
 export function countRateUnits(messageBytes) {
   return 1 + Math.floor(messageBytes / BYTES_PER_RATE_UNIT);
 }
+
+/** Appended to the node's ICE username fragment, it marks a check as a report that the client receives no media. */
+export const SILENCE_SUFFIX = '+silent';

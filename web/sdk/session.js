@@ -24,6 +24,7 @@ import {
 } from './sdp.js';
 import { SectionFilter } from './section-filter.js';
 import { configureFallbackSender, configureSenders, replaceAudio, requestKeyframe } from './senders.js';
+import { sendSilenceReport } from './silence-report.js';
 import { createPeerConnection } from './support.js';
 
 /** Covers a TURN allocation over TLS, five round trips. One that never completes delays a standby's checks by this much. */
@@ -240,6 +241,11 @@ export class MediaSession {
     this.#enqueue(async () => {
       if (this.#offer && this.#sectionFilter.lacksSlots) await this.#negotiate(this.#appliedSdp);
     });
+  }
+
+  /** Tells the standbys in other regions that the media has stopped. */
+  reportSilence() {
+    if (this.#offer) void sendSilenceReport(this.#offer);
   }
 
   close() {

@@ -10,3 +10,13 @@ func RemoveElement[T comparable](elements []T, element T) []T {
 	}
 	return elements
 }
+
+// CountFunc returns the number of elements for which isCounted holds.
+func CountFunc[Element any](elements []Element, isCounted func(Element) bool) (count int) {
+	for _, element := range elements {
+		if isCounted(element) {
+			count++
+		}
+	}
+	return count
+}

@@ -157,6 +157,8 @@ func (n *Node) HandleEvent(event mediaplane.Event) {
 		n.spread.Prober.HandleDatagram(event)
 	case mediaplane.PathMeasured:
 		n.handlePathMeasured(event)
+	case mediaplane.SilenceReported:
+		n.handleSilenceReport(event.Key)
 	case mediaplane.ClientsResponded:
 		if standby := n.getStandbyRoom(event.Room); standby != nil {
 			standby.handleClientResponse(event.MemberID)

@@ -8,6 +8,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/platform/sliceutil"
 	"github.com/curvato/steadycall/internal/sfu/detector"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/sfu/move"
@@ -100,7 +101,18 @@ func (s *standbyRoom) handleClientResponse(id protocol.MemberID) {
 	s.watch.checkOwner()
 }
 
-// handleSilentRooms takes a gateway's report that the clients of owners have lost their media.
+// handleSilenceReport also tells the peers, since the clients that this node takes over report to no gateway.
+func (n *Node) handleSilenceReport(key mediaplane.SessionKey) {
+	if s := n.getStandbyRoom(key.Room); s != nil && s.watch.detector.HandleSilenceReport(key) {
+		envelope := &wire.Envelope{SilentOwners: []string{s.owner.Address}}
+		for _, peer := range n.monitor.ListPeers() {
+			n.send(peer.Address, envelope)
+		}
+		n.handleSilentRooms(nil, envelope.SilentOwners)
+	}
+}
+
+// handleSilentRooms takes a report that the clients of owners have lost their media.
 func (n *Node) handleSilentRooms(names, owners []string) {
 	n.lookups.HandleMediaLoss(names)
 	n.cluster.RecordSilentOwners(owners)
@@ -117,10 +129,12 @@ func (s *standbyRoom) HasOpenSession() bool {
 	})
 }
 
-// HasCheckableClient implements detector.Clients.
-func (s *standbyRoom) HasCheckableClient() bool {
-	haveAllLeft := s.emptyFeedTime != 0 && s.node.loop.Now().Sub(s.emptyFeedTime) < detector.EvidenceLifetime
-	return !haveAllLeft && slices.ContainsFunc(s.replica.ListMembers(), s.isCheckable)
+// CountCheckableClients implements detector.Clients.
+func (s *standbyRoom) CountCheckableClients() int {
+	if s.emptyFeedTime != 0 && s.node.loop.Now().Sub(s.emptyFeedTime) < detector.EvidenceLifetime {
+		return 0
+	}
+	return sliceutil.CountFunc(s.replica.ListMembers(), s.isCheckable)
 }
 
 // countOtherDrains returns the participants that this node is about to get from draining owners other than the one at address.

@@ -52,6 +52,8 @@ type OwnerWatch struct {
 	suspicionTime, inquiryTime eventloop.Time
 	// regionVerdictTime is the request time of the latest verdict of a node in the owner's region.
 	regionVerdictTime eventloop.Time
+	// reportTimes holds the latest report of silence of each client, within EvidenceLifetime.
+	reportTimes map[mediaplane.SessionKey]eventloop.Time
 	// These are the first and the latest client check during the owner's media silence, and when
 	// the responses sufficed, or 0.
 	silenceCheckStartTime, silenceCheckTime, silenceResponseTime eventloop.Time

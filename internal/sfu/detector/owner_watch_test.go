@@ -13,6 +13,7 @@ import (
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/detector"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
+	"github.com/curvato/steadycall/protocol"
 )
 
 const startTime = eventloop.Time(time.Hour)
@@ -33,6 +34,8 @@ type outage struct {
 	isRemote, isRegionSilent bool
 	// silentOwner is named in a gateway's report of lost media, 400 ms after the fault.
 	silentOwner string
+	// reporterCount of the room's clientCount clients report silence to this node, 400 ms after the fault.
+	reporterCount, clientCount int
 	// isStarved means that this node has just had three stalls of 300 ms.
 	isStarved bool
 }
@@ -50,8 +53,14 @@ type fixture struct {
 	verdictTime eventloop.Time
 }
 
-func (f *fixture) HasOpenSession() bool     { return !f.hasNoMedia }
-func (f *fixture) HasCheckableClient() bool { return !f.hasNoMedia }
+func (f *fixture) HasOpenSession() bool { return !f.hasNoMedia }
+
+func (f *fixture) CountCheckableClients() int {
+	if f.hasNoMedia {
+		return 0
+	}
+	return max(f.clientCount, 1)
+}
 
 func (f *fixture) ListNodes() []*registry.Node {
 	var region string
@@ -174,6 +183,15 @@ func TestVerdictOnAnOwnerThatStopsAnswering(t *testing.T) {
 		"silent region, and lost media elsewhere": {
 			outage{witnessVerdict: silent, isRemote: true, isRegionSilent: true, silentOwner: "standby"}, detector.Close, 2950, 3050,
 		},
+		"silent region, and half of the clients report silence": {
+			outage{witnessVerdict: silent, isRemote: true, isRegionSilent: true, reporterCount: 3, clientCount: 6}, detector.TakeOver, 400, 450,
+		},
+		"silent region, and under half of the clients report silence": {
+			outage{witnessVerdict: silent, isRemote: true, isRegionSilent: true, reporterCount: 3, clientCount: 7}, detector.Close, 2950, 3050,
+		},
+		"silent region, and its only client reports silence": {
+			outage{witnessVerdict: silent, isRemote: true, isRegionSilent: true, reporterCount: 1, clientCount: 1}, detector.Close, 2950, 3050,
+		},
 		"a witness reaches it":     {outage{witnessVerdict: wire.VerdictAlive}, detector.Close, 2950, 3050},
 		"no witness answers":       {outage{}, detector.Close, 2950, 3050},
 		"no client answers":        {outage{witnessVerdict: silent, areClientsUnreachable: true}, detector.Close, 2950, 3050},
@@ -197,6 +215,14 @@ func TestVerdictOnAnOwnerThatStopsAnswering(t *testing.T) {
 			f.loop.RunAfter(400*time.Millisecond, func() {
 				f.cluster.RecordClientSilence()
 				f.cluster.RecordSilentOwners([]string{f.silentOwner})
+			})
+		}
+		// Each client sends its report twice.
+		for index := range 2 * f.reporterCount {
+			f.loop.RunAfter(400*time.Millisecond, func() {
+				if f.watch.HandleSilenceReport(mediaplane.SessionKey{MemberID: protocol.MemberID(index / 2)}) {
+					f.cluster.RecordSilentOwners([]string{"owner"})
+				}
 			})
 		}
 		failureTime := f.loop.Now()

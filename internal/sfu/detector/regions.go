@@ -1,10 +1,12 @@
 package detector
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 )
 
 // From outside, a region that is cut off from the others looks like a lost one, while its clients still have their
@@ -18,7 +20,7 @@ func (c *Cluster) getRegion(address string) string {
 	return c.Region
 }
 
-// RecordSilentOwners takes a gateway's report that the clients of the nodes at addresses have lost their media.
+// RecordSilentOwners takes a gateway's or a standby's report that the clients of the nodes at addresses have lost their media.
 // One that starts long after their region's last reply has another cause than the loss of that region.
 func (c *Cluster) RecordSilentOwners(addresses []string) {
 	if c.regionLossTimes == nil {
@@ -32,6 +34,24 @@ func (c *Cluster) RecordSilentOwners(addresses []string) {
 			c.regionLossTimes[region] = now
 		}
 	}
+}
+
+// HandleSilenceReport takes the report that the client of key has sent to this node. It returns true if that makes it at least
+// half of the owner's clients, and the owner's region is silent too. The caller then passes the owner to RecordSilentOwners.
+func (w *OwnerWatch) HandleSilenceReport(key mediaplane.SessionKey) (isRegionLost bool) {
+	if w.reportTimes == nil {
+		w.reportTimes = map[mediaplane.SessionKey]eventloop.Time{}
+	}
+	w.reportTimes[key] = w.cluster.Loop.Now()
+	maps.DeleteFunc(w.reportTimes, func(_ mediaplane.SessionKey, reportTime eventloop.Time) bool { return !w.isRecent(reportTime) })
+	if len(w.reportTimes) < MinAffectedCount || w.hasClientReport() || !w.cluster.IsRegionSilent(w.getRegion()) {
+		return false
+	}
+	clientCount := 0
+	for r := range w.replicas.IterateValues() {
+		clientCount += r.clients.CountCheckableClients()
+	}
+	return 2*len(w.reportTimes) >= clientCount
 }
 
 // RecordRegionReply ends the reports about the region of the node at address, if that has answered

@@ -14,8 +14,8 @@ import (
 type Clients interface {
 	// HasOpenSession reports whether a client has a session and has not quit.
 	HasOpenSession() bool
-	// HasCheckableClient reports whether a client is expected to answer this node's checks.
-	HasCheckableClient() bool
+	// CountCheckableClients returns the number of clients that are expected to answer this node's checks.
+	CountCheckableClients() int
 }
 
 // Replica is the evidence about one room for which this node holds a standby's grant.
@@ -184,5 +184,5 @@ func (r *Replica) hasMedia() bool { return r.hasRecentResponse() || r.clients.Ha
 
 // canReachClients reports whether a client has just answered this node, or none is expected to.
 func (r *Replica) canReachClients() bool {
-	return r.hasRecentResponse() || !r.clients.HasCheckableClient()
+	return r.hasRecentResponse() || r.clients.CountCheckableClients() == 0
 }

@@ -76,6 +76,9 @@ type ClientsResponded struct {
 	MemberID protocol.MemberID
 }
 
+// SilenceReported means that the client of a standby's session receives no media. Clients repeat the report.
+type SilenceReported struct{ Key SessionKey }
+
 // ProbeReply answers Probe. Its totals are cumulative.
 type ProbeReply struct {
 	WorkerIndex int
@@ -136,5 +139,6 @@ func (SlotsChanged) isEvent()      {}
 func (EncodingsChanged) isEvent()  {}
 func (SpeakersChanged) isEvent()   {}
 func (ClientsResponded) isEvent()  {}
+func (SilenceReported) isEvent()   {}
 func (ProbeReply) isEvent()        {}
 func (SessionStats) isEvent()      {}

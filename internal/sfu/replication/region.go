@@ -105,3 +105,6 @@ func (s *Peers) restoreRegions() (hasStarted bool) {
 	}
 	return false
 }
+
+// IsRemote reports whether the standby is in another region.
+func (l *Link) IsRemote() bool { return !l.group.peers.IsNear(l.Address) }

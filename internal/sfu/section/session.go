@@ -31,7 +31,7 @@ func (a sessionMember) ListStandbys() []session.Standby {
 	standbys := make([]session.Standby, len(m.section.standbys.ListLinks()))
 	for index, link := range m.section.standbys.ListLinks() {
 		standbys[index] = session.Standby{
-			Epoch: link.Epoch, Candidates: link.Candidates,
+			Epoch: link.Epoch, Candidates: link.Candidates, IsRemote: link.IsRemote(),
 			IsLive: link.IsLive(), CanReach: link.CanReach(m.state), HasChecked: link.HasChecked(m.state),
 		}
 	}

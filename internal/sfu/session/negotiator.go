@@ -81,6 +81,8 @@ type Standby struct {
 	Candidates []mediaplane.Candidate
 	// IsLive means that the standby holds the room and answers.
 	IsLive bool
+	// IsRemote means that it is in another region.
+	IsRemote bool
 	// CanReach means that it has a checked path to the client, and HasChecked that the path is of the newest generation.
 	CanReach, HasChecked bool
 }

@@ -118,12 +118,18 @@ func (s *Session) sendOffer() {
 		VideoSlots: s.negotiator.state.Record.VideoSlots, HasBeacon: state.HasBeacon, HasFallback: state.HasFallback,
 		Nodes: []sdp.Node{{Epoch: s.config.Room.Epoch, Candidates: s.config.Candidates}},
 	}
+	offer := &protocol.Offer{SessionID: state.ID, Generation: state.ICE.Generation, Epoch: uint32(s.config.Room.Epoch)}
 	for _, standby := range s.member.ListStandbys() {
-		if s.IsListed(standby.Epoch) {
-			config.Nodes = append(config.Nodes, sdp.Node{Epoch: standby.Epoch, Candidates: standby.Candidates})
+		if !s.IsListed(standby.Epoch) {
+			continue
+		}
+		config.Nodes = append(config.Nodes, sdp.Node{Epoch: standby.Epoch, Candidates: standby.Candidates})
+		for _, candidate := range standby.Candidates {
+			if standby.IsRemote && candidate.Protocol == ice.ProtocolUDP {
+				offer.SilenceAddresses = append(offer.SilenceAddresses, candidate.Address.String())
+			}
 		}
 	}
-	offer := &protocol.Offer{SessionID: state.ID, Generation: state.ICE.Generation, Epoch: uint32(s.config.Room.Epoch)}
 	if offer.IsFragment = state.HasBeacon && state.RemoteFingerprint != ""; offer.IsFragment {
 		offer.SDP = sdp.BuildFragment(config.Transport, config.Nodes)
 	} else {

@@ -1,13 +1,16 @@
 package worker
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/curvato/steadycall/internal/media/relay"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/transport/ice"
 	"github.com/curvato/steadycall/internal/transport/secure"
+	"github.com/curvato/steadycall/protocol"
 )
 
 // HandlePacket takes one datagram, which it does not retain. An invalid one is counted and dropped.
@@ -59,13 +62,18 @@ func (w *Worker) dispatchPacket(source ice.Endpoint, packet []byte) (isRedirecte
 }
 
 func (w *Worker) dispatchRequest(source ice.Endpoint, request ice.Message, packet []byte) (isRedirected bool) {
-	sessions := w.sessionsByUsername[string(request.LocalUsername)]
+	username, isSilenceReport := bytes.CutSuffix(request.LocalUsername, []byte(protocol.SilenceSuffix))
+	sessions := w.sessionsByUsername[string(username)]
 	if len(sessions) == 0 {
-		return w.countUnlessRedirected(w.config.Router.RedirectByUsername(request.LocalUsername, source, packet))
+		return w.countUnlessRedirected(w.config.Router.RedirectByUsername(username, source, packet))
 	}
 	s := slices.MaxFunc(sessions, func(first, second *session) int { return cmp.Compare(first.room.key.Epoch, second.room.key.Epoch) })
 	if s.limiter.isExhausted(w.config.Loop.Now()) {
 		w.totals.Dropped.RateLimited++
+		return false
+	}
+	if isSilenceReport {
+		s.handleSilenceReport(username)
 		return false
 	}
 	if !s.agent.HandleRequest(source, request) {
@@ -81,6 +89,20 @@ func (w *Worker) dispatchRequest(source ice.Endpoint, request ice.Message, packe
 	s.recordSTUN()
 	s.handleCheck(source)
 	return false
+}
+
+// minSilenceReportInterval bounds the events that one client can cause in the control loop.
+const minSilenceReportInterval = 80 * time.Millisecond
+
+// handleSilenceReport creates no pair, since a browser sends the report from another socket than the session's.
+func (s *session) handleSilenceReport(username []byte) {
+	switch now := s.worker.config.Loop.Now(); {
+	case !s.agent.VerifyRequest(username):
+		s.worker.totals.Dropped.Authentication++
+	case !s.room.isOwner() && now.Sub(s.silenceReportTime) >= minSilenceReportInterval:
+		s.silenceReportTime = now
+		s.worker.config.Emit(mediaplane.SilenceReported{Key: s.description.Key})
+	}
 }
 
 // ReleaseEndpoint detaches endpoint from its session, until that session's next authentic check from it.

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/curvato/steadycall/internal/testbed/checker"
@@ -44,6 +45,14 @@ func TestFarStandbysTakeOverALostRegion(t *testing.T) {
 	checkRange(t, "needless takeovers", float64(result.Failover.NeedlessTakeovers), 0, 0)
 	checkRange(t, "new sessions", float64(result.Failover.NewSessions), 0, 0)
 	checkRange(t, "longest audio gap, ms", *result.Failover.AudioGapMaxMillis, 1, 1500)
+}
+
+// No client has a gateway in another region, and a new connection to one takes three round trips.
+func TestRoomsWithinALostRegionAreTakenOverWithoutAGateway(t *testing.T) {
+	t.Parallel()
+	_, result := runHealthyScenario(t, strings.Replace(fmt.Sprintf(regionFaultScenario, "isolate"), "spanning: 50%", "spanning: 0%", 1))
+	checkRange(t, "needless takeovers", float64(result.Failover.NeedlessTakeovers), 0, 0)
+	checkRange(t, "longest audio gap, ms", *result.Failover.AudioGapMaxMillis, 1, 1000)
 }
 
 // The new owner's first keyframes precede the other regions' subscriptions.

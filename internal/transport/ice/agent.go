@@ -137,15 +137,26 @@ func (a *Agent) CheckNow() {
 	a.updatePairs()
 }
 
+// VerifyRequest reports whether the request that the Codec has just decoded was signed with the password of localUsername.
+func (a *Agent) VerifyRequest(localUsername []byte) bool {
+	generation := a.findGeneration(localUsername)
+	return generation != nil && a.config.Codec.Verify(generation.LocalPassword)
+}
+
+func (a *Agent) findGeneration(localUsername []byte) *Generation {
+	for _, generation := range a.generations {
+		if generation.LocalUsername == string(localUsername) {
+			return generation
+		}
+	}
+	return nil
+}
+
 // HandleRequest answers the request that the Codec has just decoded, and
 // reports whether it was authentic.
 func (a *Agent) HandleRequest(source Endpoint, request Message) bool {
-	index := slices.IndexFunc(a.generations, func(g *Generation) bool { return g.LocalUsername == string(request.LocalUsername) })
-	if index < 0 {
-		return false
-	}
-	generation := a.generations[index]
-	if generation.RemoteUsername != "" && generation.RemoteUsername != string(request.RemoteUsername) ||
+	generation := a.findGeneration(request.LocalUsername)
+	if generation == nil || generation.RemoteUsername != "" && generation.RemoteUsername != string(request.RemoteUsername) ||
 		!a.config.Codec.Verify(generation.LocalPassword) {
 		return false
 	}

@@ -54,3 +54,27 @@ test('a call between two regions keeps its sessions through the loss of each in 
   await call.waitForMedia();
   await call.assertUninterrupted();
 });
+
+test('a call within one region keeps its sessions through the loss of that region', async (context) => {
+  const cluster = await Cluster.start(context, '--regions', 'us,eu,in');
+  const call = new Call(cluster);
+  await call.addClient(await launchChromium(context), 'chromium', { region: 'eu' });
+  await call.addClient(await launchFirefox(context), 'firefox', { region: 'eu' });
+  await call.waitForMedia();
+  await waitUntil('the second standby is in another region', async () => {
+    const [, far] = await cluster.waitForStandbys(call.room, 2, 0);
+    return far.region !== 'eu';
+  });
+  const lost = cluster.processes.filter(({ region }) => region === 'eu');
+  const [faultTime] = lost.map((target) => cluster.failProcess(target, 'SIGSTOP'));
+  try {
+    for (const client of call.clients) {
+      const { audioMs, videoSlotMs } = await client.measureGaps(faultTime, call.getRemoteTiles(client));
+      const summary = `${client.identity}'s audio gap is ${audioMs} ms, video gap ${videoSlotMs} ms`;
+      context.diagnostic(summary);
+      assert.ok(audioMs <= MAX_AUDIO_GAP_MS && videoSlotMs <= MAX_VIDEO_GAP_MS, summary);
+    }
+  } finally {
+    for (const { pid } of lost) process.kill(pid, 'SIGCONT');
+  }
+});
