@@ -53,6 +53,7 @@ func (h *Hub) AdmitMember(request *wire.Attach, admitLocally func() *protocol.Er
 			return room.Admission{Refusal: admitLocally()}
 		case isFound:
 			writer.StageSection(index, true)
+			h.getSection(index).startRevision()
 			return room.Admission{Section: index}
 		case slices.ContainsFunc(h.sections.ListValues(), isOpening) || h.openSection(region, request.SizeHint):
 			return room.Admission{IsDeferred: true}

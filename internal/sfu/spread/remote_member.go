@@ -46,6 +46,15 @@ func (s *remoteSection) buildRoster() *wire.SectionRoster {
 				roster.Attempts{MemberID: state.Record.ID, Latest: state.Attempt, MinToken: state.MinTokenAttempt})
 		}
 	}
+	// The section stores a join while the room does, so that first media waits for one commit instead of two. No
+	// gateway attaches the member before the room's commit, and a later writer's feed removes one that never had it.
+	writer := s.hub.Roster.GetWriter()
+	for version := writer.Committed.GetVersion() + 1; version <= writer.Staged.GetVersion(); version++ {
+		if record := writer.Staged.GetMember(protocol.MemberID(version)); record != nil && record.Section == s.index &&
+			writer.Committed.FindIdentity(record.Identity) == 0 {
+			built.Records = append(built.Records, *record)
+		}
+	}
 	return built
 }
 
@@ -86,6 +95,13 @@ func (m *remoteMember) IsConnected() bool {
 	return !isAbsent
 }
 
+// HandleAttach names the section's owner to the member's gateway, whose own lookup would wait for the store.
+func (m *remoteMember) HandleAttach(*wire.Attach) {
+	if s := m.section; !s.isSilent(s.hub.loop.Now(), suspicionTimeout) {
+		s.hub.service.Send(m.state.GatewayAddress, &wire.Envelope{Location: &wire.Location{Room: s.getName(), Owner: s.state.Owner}})
+	}
+}
+
 // IsSettled is true because the answer to a resume delays no signalling at the section for long.
 func (*remoteMember) IsSettled(uint64) bool { return true }
 
@@ -94,7 +110,6 @@ func (*remoteMember) HandleRequest(*protocol.ClientMessage) bool { return false 
 func (*remoteMember) QueryStats(done func(wire.MemberStats))     { done(wire.MemberStats{}) }
 func (*remoteMember) End()                                       {}
 func (*remoteMember) RunTick()                                   {}
-func (*remoteMember) HandleAttach(*wire.Attach)                  {}
 func (*remoteMember) HandleReturn()                              {}
 func (*remoteMember) HandleConfirmation()                        {}
 func (*remoteMember) HandleDetach()                              {}
