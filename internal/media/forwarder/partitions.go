@@ -138,7 +138,6 @@ func (s *partitionSet) handleTick() {
 	}
 	s.demands = s.room.egress.AppendRemoteDemands(s.demands[:0], now)
 	s.room.sections.completeDemands(now, s.demands)
-	s.demands = s.room.sections.addPrefetchDemands(now, s.demands)
 	slices.SortFunc(s.demands, relay.CompareDemands)
 	s.hasNewDemands, s.isTickDue = s.hasNewDemands || !slices.Equal(s.demands, s.sentDemands), s.room.evidence.proof.Ownership != nil
 	s.flushBatch()

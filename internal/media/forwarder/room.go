@@ -54,7 +54,6 @@ func (r *Room) PrefetchKeyframes(tiles []protocol.Tile) {
 		if source := r.egress.FindTrack(tile.Track); source != nil {
 			source.PrefetchKeyframe(r.engine.worker.Loop.Now())
 		}
-		r.sections.prefetchCamera(tile.Track)
 	}
 }
 

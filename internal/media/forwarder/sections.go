@@ -38,8 +38,6 @@ type sectionSet struct {
 	videoSenders map[protocol.MemberID]beacon.Sender
 	// heardTime is the highest roomEvidence.microphonesTime.
 	heardTime eventloop.Time
-	// prefetchTimes holds when a session in its handshake last subscribed to each camera of another section.
-	prefetchTimes map[protocol.Track]eventloop.Time
 
 	// The other fields are a cache for the beacons, whose beacon.Evidence has the same.
 	restartTime                     eventloop.Time
