@@ -36,12 +36,20 @@ type SectionFeed struct {
 	AcknowledgedIDs []protocol.MemberID
 }
 
-// SectionRoster is the committed members of one section.
+// SectionRoster is the committed members of one section, and the joins whose commit is in progress.
 type SectionRoster struct {
 	// Records is in ID order.
 	Records []roster.Record
 	// Attempts covers the members that have a void resume token.
 	Attempts []roster.Attempts
+	// Leaves covers the former members that the section may still have, as far as the writer knows them.
+	Leaves []SectionLeave
+}
+
+// SectionLeave is the reason of a member's leave in the room's roster.
+type SectionLeave struct {
+	MemberID protocol.MemberID
+	Reason   protocol.LeaveReason
 }
 
 // SectionRestriction is an enforcement.Restriction without its version, since each section has its own.

@@ -6,6 +6,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/media/quality"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/protocol"
 )
 
 // HandleNomination notes that the member's client has accepted a media path to this node.
@@ -38,6 +39,13 @@ func (m *Member) AddSample(sample *quality.Sample, isSilent bool) {
 	}
 }
 
+// SetLeaveReason precedes a follower's leave of the member with id.
+func (r *Room) SetLeaveReason(id protocol.MemberID, reason protocol.LeaveReason) {
+	if m := r.members.Get(id); m != nil {
+		m.leaveReason = reason
+	}
+}
+
 // endCall adds the call of a member that has left to the node's history. leave is nil if the log lacks it.
 func (m *Member) endCall(leave *roster.Change) {
 	if !m.isLocal() {
@@ -45,7 +53,7 @@ func (m *Member) endCall(leave *roster.Change) {
 	}
 	r, call := m.room, m.copyCall()
 	// A follower's log has its own times, and no reasons.
-	if leave != nil && !r.isFollower() {
+	if call.Reason = m.leaveReason; leave != nil && !r.isFollower() {
 		call.EndTime, call.Reason = leave.Time, leave.Reason
 	}
 	r.service.config.History.AddOwnCall(call)

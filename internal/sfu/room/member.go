@@ -46,6 +46,8 @@ type Member struct {
 	attachment *attachment
 	sender     senderState
 	recorder   calls.Recorder
+	// leaveReason is what a follower knows of the member's leave in the room's roster.
+	leaveReason protocol.LeaveReason
 	// pacedUpdate stages the update that waits in the room's pacedMembers, or is nil.
 	pacedUpdate func()
 	// presenceTime is when the member last had signalling or media, or when this node

@@ -99,6 +99,9 @@ func (f *Follower) stageRoster(position roster.FeedPosition, fed *wire.SectionRo
 	writer := f.Roster.GetWriter()
 	isNewWriter := position.Epoch != writer.GetStagedSpan().Position.Epoch
 	f.position = position
+	for _, leave := range fed.Leaves {
+		f.Roster.SetLeaveReason(leave.MemberID, leave.Reason)
+	}
 	writer.StageFeed(position, fed.Records)
 	if isNewWriter || len(fed.Records) == 0 {
 		// The hub relies on the section only from a committed position on.

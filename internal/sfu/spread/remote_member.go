@@ -46,6 +46,11 @@ func (s *remoteSection) buildRoster() *wire.SectionRoster {
 				roster.Attempts{MemberID: state.Record.ID, Latest: state.Attempt, MinToken: state.MinTokenAttempt})
 		}
 	}
+	for _, each := range s.unsettledLeaves {
+		if s.status == nil || s.status.Position.Epoch != s.hub.Grant.Epoch || each.revision > s.status.Position.Revision {
+			built.Leaves = append(built.Leaves, each.SectionLeave)
+		}
+	}
 	// The section stores a join while the room does, so that first media waits for one commit instead of two. No
 	// gateway attaches the member before the room's commit, and a later writer's feed removes one that never had it.
 	writer := s.hub.Roster.GetWriter()
@@ -82,7 +87,7 @@ func (m *remoteMember) Update() {
 func (m *remoteMember) Remove() {
 	m.section.members.Delete(m.state.Record.ID)
 	m.section.startRevision()
-	m.section.recordLeave(m.state.Record.Identity)
+	m.section.recordLeave(&m.state.Record)
 }
 
 // IsConnected is true while the section is silent, since only its owner can tell.

@@ -30,6 +30,7 @@ type restriction struct {
 }
 
 type leave struct {
+	wire.SectionLeave
 	identity string
 	revision uint64
 }
@@ -83,11 +84,17 @@ func (s *remoteSection) mayServe(stored wire.SectionRestriction, memberIDs []pro
 		})
 }
 
-func (s *remoteSection) recordLeave(identity string) {
+func (s *remoteSection) recordLeave(record *roster.Record) {
 	if len(s.unsettledLeaves) == maxUnsettledLeaves {
 		s.unsettledLeaves, s.hasSettled, s.minSettledRevision = nil, false, s.revision-1
 	}
-	s.unsettledLeaves = append(s.unsettledLeaves, leave{identity, s.revision})
+	added := leave{wire.SectionLeave{MemberID: record.ID}, record.Identity, s.revision}
+	if writer := s.hub.Roster.GetWriter(); writer != nil {
+		if change := writer.Committed.FindLeave(record.ID); change != nil && change.Record.RequestID == record.RequestID {
+			added.Reason = change.Reason
+		}
+	}
+	s.unsettledLeaves = append(s.unsettledLeaves, added)
 }
 
 // recordSettlement believes any owner of the section, since it reports a committed header.

@@ -1,7 +1,7 @@
 // Package spread connects the sections of a room that spans nodes.
 //
 // Section 0 is the room itself, and its owner is the room's one writer. Any further section is held, stored and moved
-// as a room of its own. The writer's [Hub] assigns joins to sections, and feeds each its part of the committed roster.
+// as a room of its own. The writer's [Hub] assigns joins to sections, and feeds each its part of the roster.
 // The section's [Follower] commits that part to the section's own roster, and reports back. The Hub also passes each
 // section's state to the others, from which they derive their relay.Topology.
 //
