@@ -42,6 +42,7 @@ type Options struct {
 	// VideoSlots is the most tiles that can play at once; 0 means protocol.DefaultVideoSlots.
 	VideoSlots int
 	// ReceivesAllAudio receives the eight loudest microphones instead of three, for a recorder or a transcriber.
+	// Its tiles wait for a new keyframe, and only an idle screen starts from the node's cache.
 	ReceivesAllAudio bool
 	// IsSignallingOnly joins for the roster and data messages, without media.
 	IsSignallingOnly bool

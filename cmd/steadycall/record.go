@@ -69,7 +69,7 @@ func newComposeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			ffmpeg := exec.CommandContext(command.Context(), "ffmpeg", append([]string{"-loglevel", "warning", "-stats"}, ffmpegArguments...)...)
+			ffmpeg := exec.CommandContext(command.Context(), "ffmpeg", append([]string{"-loglevel", "error", "-stats"}, ffmpegArguments...)...)
 			ffmpeg.Stderr = command.ErrOrStderr()
 			if err := ffmpeg.Run(); err != nil {
 				return fmt.Errorf("run ffmpeg: %w", err)

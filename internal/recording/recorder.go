@@ -45,6 +45,8 @@ type recorder struct {
 	// inputs keeps a slow disk from blocking the Room's handlers, which would drop frames unnoticed.
 	inputs   chan input
 	overflow chan struct{}
+	// inputTime is the arrival of the latest handled input, on the session's clock.
+	inputTime time.Duration
 }
 
 // startRecorder joins the room of request. After an error it leaves no file.
@@ -120,7 +122,11 @@ func (r *recorder) writeInputs(ctx context.Context) (endReason string, err error
 		case <-keyframeTicks:
 			r.room.RequestKeyframes()
 		case <-ticks:
-			now := r.getElapsedTime()
+			// After a stall of the disk, the session's time follows the inputs that have waited.
+			now := r.inputTime
+			if len(r.inputs) == 0 {
+				now = r.getElapsedTime()
+			}
 			if !r.session.isRoomEmpty() {
 				occupiedTime = now
 			}
@@ -137,7 +143,8 @@ func (r *recorder) writeInputs(ctx context.Context) (endReason string, err error
 }
 
 func (r *recorder) handleInput(next input) error {
-	return r.session.handleInput(next.arrivalTime.Sub(r.session.startTime), next.value)
+	r.inputTime = next.arrivalTime.Sub(r.session.startTime)
+	return r.session.handleInput(r.inputTime, next.value)
 }
 
 func (r *recorder) drainInputs() error {

@@ -18,6 +18,8 @@ const (
 	leaveDelay = 2 * time.Second
 	// audibleTime is how long a source counts toward a node's limit after its latest packet.
 	audibleTime = 500 * time.Millisecond
+	// maxSustainedGap is below the 400 ms between the packets of comfort noise.
+	maxSustainedGap = 200 * time.Millisecond
 	// maxUnreportedInterruption is the longest one without a client.AudioInterrupted.
 	maxUnreportedInterruption = 250 * time.Millisecond
 	// maxCaptureLead keeps a sender with a wrong clock from moving its file's end into the future.
@@ -68,8 +70,11 @@ func (s *session) handleInput(now time.Duration, input any) error {
 			source = SourceScreenAudio
 		}
 		t := s.acquireTrack(now, s.acquireMember(now, input.MemberID), source)
+		// Comfort noise displaces no speaker.
+		if pending := t.audio.pending; input.IsScreen || len(pending) > 0 && now-pending[len(pending)-1].arrivalTime < maxSustainedGap {
+			s.lastAudioTimes[t] = now
+		}
 		t.queueAudio(audioPacket{input, s.getCaptureTime(now, input.CaptureTime), now})
-		s.lastAudioTimes[t] = now
 	case *client.ReceivedVideo:
 		if source := Source(input.Source); source.isVideo() {
 			return s.acquireTrack(now, s.acquireMember(now, input.MemberID), source).writeVideo(s.getCaptureTime(now, input.CaptureTime), input)

@@ -246,6 +246,9 @@ func TestManifestListsWhatExceedsTheLimits(t *testing.T) {
 			for id := range speakerCount {
 				f.addInput(newAudio(id+1, f.now))
 			}
+			if f.now%(400*time.Millisecond) == 0 {
+				f.addInput(newAudio(20, f.now))
+			}
 		}
 	}
 	f.runFor(time.Second, sendSpeech(7))
@@ -257,7 +260,7 @@ func TestManifestListsWhatExceedsTheLimits(t *testing.T) {
 	f.runFor(time.Second, nil)
 
 	manifest := f.finishRecording()
-	checkGaps(t, manifest.Gaps, Gap{1900, 3400, GapSpeakerLimit}, Gap{2900, 3500, GapScreenAudioLimit})
+	checkGaps(t, manifest.Gaps, Gap{2000, 3400, GapSpeakerLimit}, Gap{2900, 3500, GapScreenAudioLimit})
 	excluded := map[protocol.MemberID]Gap{}
 	for _, track := range manifest.Tracks {
 		if index := slices.IndexFunc(track.Gaps, func(gap Gap) bool { return gap.Reason == GapNoSlot }); index >= 0 {

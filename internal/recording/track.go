@@ -38,7 +38,7 @@ func (t *track) setReason(now time.Duration, reason GapReason) {
 }
 
 func (t *track) setOpenGap(now time.Duration, reason GapReason) {
-	if t.openGap != "" && now > t.openGapTime {
+	if t.openGap != "" && now.Milliseconds() > t.openGapTime.Milliseconds() {
 		t.Gaps = append(t.Gaps, Gap{t.openGapTime.Milliseconds(), now.Milliseconds(), t.openGap})
 	}
 	t.openGap, t.openGapTime = reason, now

@@ -193,6 +193,10 @@ func (t *tile) setTarget(now eventloop.Time, target allocator.Target, canBridge 
 // canReplayChain reports whether the cached chain can start the tile promptly, and without a rewind.
 // A stalled tile of an idle screen is exempt, since only the chain leads to the present picture.
 func (t *tile) canReplayChain(now eventloop.Time) bool {
+	// A recorder would store the pictures from before its join.
+	if t.receiver.Config.Capabilities.HasAllAudio && !t.isStoppedOnIdleScreen(now) {
+		return false
+	}
 	if t.track.HasOldChain && t.hasInheritedPicture && t.paused == "" {
 		return false
 	}
