@@ -51,8 +51,11 @@ const (
 type fallbackState struct {
 	// parent is nil except for a fallback stream. fallback is nil unless the tile holds a fallback slot.
 	parent, fallback *tile
-	// timeline is the mapping of the stream that the tile began with. A fallback stream uses its parent's.
+	// timeline is the mapping that all streams of the tile share. A fallback stream uses its parent's.
 	timeline capture.Mapping
+	// alignedTimestamp is where timeline last changed to a clock that no sender reports related to the previous one.
+	// The order of an earlier frame among those that have been sent is unknown.
+	alignedTimestamp int64
 	// startTime is when the tile was created. The client may have shown any earlier frame, in another tile or session.
 	startTime eventloop.Time
 	// coverUntil keeps the fallback stream on a steady path.
@@ -216,18 +219,20 @@ func (t *tile) canAwaitKeyframe(now eventloop.Time) bool {
 
 // bindTimeline maps the stream of f onto the timeline that all streams and layers of the tile share.
 func (t *tile) bindTimeline(now eventloop.Time, f *frames.Frame) {
-	shared, slot := &t.getSharp().timeline, &t.slot.Timeline
+	sharp := t.getSharp()
+	shared, slot := &sharp.timeline, &t.slot.Timeline
 	switch clock := f.Clock; shared.Source {
 	case nil:
 		slot.BindSource(clock, f.Timestamp, t.receiver.Config.RoomOpenTime, now)
-		*shared = slot.Mapping
+		*shared, sharp.alignedTimestamp = slot.Mapping, 0
 	case clock:
 		slot.Mapping = *shared
 	default:
 		slot.Mapping = capture.Mapping{Source: clock, Offset: shared.GetTimestamp(clock.GetCaptureTime(f.Timestamp)) - f.Timestamp}
 		// Between two clocks with sender reports, the mapping does not depend on capture.SenderClock.offset, which can still jump.
-		if clock.HasReport && !shared.Source.HasReport {
-			*shared = slot.Mapping
+		// Any other is an estimate, which the timeline adopts so that the first reports do not move this stream.
+		if !clock.HasReport || !shared.Source.HasReport {
+			*shared, sharp.alignedTimestamp = slot.Mapping, max(f.Timestamp+slot.Offset, slot.Latest)
 		}
 	}
 }
@@ -241,7 +246,8 @@ func (t *tile) labelTimestamp(now eventloop.Time, f *frames.Frame, timestamp int
 	if t.isFallback() {
 		labelled = parity.LabelTimestamp(timestamp, earliest, getFrameKind(f), slot.Numbering.Tl0Index)
 	}
-	isMisordered := labelled > f.Timestamp+slot.Timeline.Offset+maxLabelError || f.CaptureTime < sharp.startTime
+	mapped := f.Timestamp + slot.Timeline.Offset
+	isMisordered := labelled > mapped+maxLabelError || f.CaptureTime < sharp.startTime || t.isFallback() && mapped < sharp.alignedTimestamp
 	if queued.isHidden || t.isSuperseded(now, f) || isMisordered && t.isMerged(now) {
 		labelled |= profile.HiddenTimestampBit
 		if sharp.fallback != nil {
