@@ -62,6 +62,10 @@ func (n *Node) listOwnedPaths() (rooms [][]detector.PathTarget) {
 
 func (n *Node) listStandbyPaths() (rooms [][]detector.PathTarget) {
 	for s := range n.standbyRooms.IterateValues() {
+		if s.watch.peer.IsDown(detector.StandbyTimeout) {
+			// Its replica says nothing of the owner's present loss, and the clients may be beyond the same partition.
+			continue
+		}
 		var targets []detector.PathTarget
 		// A stateful firewall admits the earlier members.
 		for _, state := range slices.Backward(s.replica.ListMembers()) {

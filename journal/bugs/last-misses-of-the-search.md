@@ -1,0 +1,27 @@
+# The last misses of the fault search
+
+These findings of `search --requests`, with and without `--extended`, were traced by a developer (a model) from the servers' logs.
+
+## A node that is not ready
+
+| Seed | Cause | Result |
+|---|---|---|
+| 180000042 | A standby that had lost a room in a silence measured the clients of an owner beyond a partition. It compared its loss with that owner's last replica, and found a media fault in itself. | Fixed: a silent owner's rooms are not compared. `standby-compares-itself-with-silent-owner.yaml` |
+| 190100749 | For 6 s the clients reached a standby and not the owner, so the finding was true. The last probe preceded the repair by 20 ms. The node then gave up its rooms, and had no client to test. | Open, as [the kind of 3258](open-search-findings.md#a-repaired-node-without-test-clients). The fault expires after 60 s. |
+
+## Promise 3
+
+| Cause | Seeds |
+|---|---|
+| Every holder is lost, and the store waits for an absent member | 180000067, 190101475, 190107190, 191102430, 200015137 |
+| The store and the room's holders are lost, and the generation waits for a node that is cut off or down | 191000301, 191100319, 191100443, 191100506, 191100507, 191100886, 191101770, 200009057, 200015066 |
+| A partition of the same zone replaces one that had already split the room. A listener who had rejoined at the first has backed off, and rejoins 2.3 s into the second. | 200013032 |
+| A sender returns from the previous owner, and its screen is limited to 50 kbps. The first picture is 0.54 s late. The reason for that limit was not traced. | 191102300 |
+
+The first two rows are 14 of 16, and cannot be ended without a guess: the absent process may have the only record of a removal.
+
+| Considered on paper | Why not |
+|---|---|
+| Open the room provisionally from the resume tokens | A removed member's token is as good as the others'. |
+| Let each client receive and send only within its own last roster | A removal is confirmed once the holders have it, so a bystander's roster can lack it. |
+| Confirm a removal only once every client has acknowledged it | One client on a bad link would then hold up every removal, and a client that restarts forgets it. |
