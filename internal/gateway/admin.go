@@ -154,6 +154,8 @@ func (g *Gateway) callForRoom(request wire.AdminRequest, done func(wire.AdminRep
 		}
 		request.RosterVersion, request.WasEmpty = header.Version, header.MemberCount == 0
 		request.DataIndex = header.Messages.LastIndex
+		// Only the owner knows whether every holder has the leaves. One that lacks them has no tombstone yet.
+		hasOwner := header.Owner.Address != ""
 		switch {
 		case err != nil:
 			done(wire.AdminReply{Error: err})
@@ -162,11 +164,9 @@ func (g *Gateway) callForRoom(request wire.AdminRequest, done func(wire.AdminRep
 		case (request.Action == wire.AdminRemove || request.RevokesTokens) && header.IsStored():
 			// The identity may have left between a failed attempt and this one, and that leave revoked no token.
 			g.callOwner(request, done)
-		case request.Action == wire.AdminMute && header.Exposure.HasLeaveOf(request.Identity):
+		case request.Action == wire.AdminMute && (hasOwner || header.Exposure.HasLeaveOf(request.Identity)):
 			g.callOwner(request, done).setPending([]string{request.Identity})
-		case (request.Action == wire.AdminEndRoom || request.Action == wire.AdminMuteAll) && header.Exposure.HasLeaves(),
-			// Only the owner knows whether every holder has the leaves. One that lacks them has no tombstone yet.
-			request.Action == wire.AdminEndRoom && header.Owner.Address != "":
+		case (request.Action == wire.AdminEndRoom || request.Action == wire.AdminMuteAll) && (hasOwner || header.Exposure.HasLeaves()):
 			g.callOwner(request, done).setPending(header.Exposure.ListIdentities())
 		default:
 			done(wire.AdminReply{Error: request.NewAbsenceError()})

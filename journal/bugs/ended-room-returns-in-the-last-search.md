@@ -23,7 +23,7 @@ The 404 was a guess, and the checker was right. All three seeds take the same st
 
 | Change | Gain alone | Test |
 |---|---|---|
-| While the header of an empty room names an owner, the gateway asks that owner | The answer is true: 202 until every holder has the leaves or a tombstone. That also covers members who had left by themselves. | `TestEndOfAnEmptyRoomWaitsForAStandbyThatLacksTheLeaves` |
+| While the header of an empty room names an owner, the gateway passes an end or a mute to that owner | The answer is true: 202 until every holder has the leaves or a tombstone. That also covers members who had left by themselves. | `TestRequestOnAnEmptyRoomWaitsForAStandbyThatLacksTheLeaves` |
 | A restriction that has committed drops a silent standby, also just after a failure of the store | The first request is enforced after the claim window, instead of after up to 6 s | `TestEndDropsASilentStandbyJustAfterAStoreOutage` |
 
 A header without an owner needs no question, since the release writes the tombstones. A removal always went to the owner.
@@ -33,4 +33,4 @@ The header could have carried the holders' acknowledged version instead, at the 
 
 At ed375955, the minimal scenario of 191100972 fails alike, and that of 191100943 passes. The third uses a request that ed375955 lacks.
 
-Two earlier findings of `search --requests`, near 6bf22218, are not traced either: 180000042 (convergence, like 190100749) and 180000067 (promise 3).
+The other findings are traced in [the last misses of the search](last-misses-of-the-search.md).

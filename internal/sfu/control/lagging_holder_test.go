@@ -36,15 +36,20 @@ func checkEndSurvivesLossOfOwnerAndStore(t *testing.T, c *cluster, member *clien
 	checkRoomStaysEnded(t, c, memstore.New(), member)
 }
 
-func TestEndOfAnEmptyRoomWaitsForAStandbyThatLacksTheLeaves(t *testing.T) {
+func TestRequestOnAnEmptyRoomWaitsForAStandbyThatLacksTheLeaves(t *testing.T) {
 	t.Parallel()
-	c, members, standby := pauseStandbyDuringStoreOutage(t)
-	for _, member := range members {
-		member.Leave()
+	for _, operation := range []string{"end", "remove", "mute"} {
+		t.Run(operation, func(t *testing.T) {
+			t.Parallel()
+			c, members, standby := pauseStandbyDuringStoreOutage(t)
+			for _, member := range members {
+				member.Leave()
+			}
+			c.WaitUntil(2*time.Second, "the room is empty", func() bool { return c.ReadHeader(room).MemberCount == 0 })
+			checkOperationCode(t, c, operation, members[0], protocol.ErrorNotFound)
+			checkEndSurvivesLossOfOwnerAndStore(t, c, members[0], standby)
+		})
 	}
-	c.WaitUntil(2*time.Second, "the room is empty", func() bool { return c.ReadHeader(room).MemberCount == 0 })
-	checkOperationCode(t, c, "end", members[0], protocol.ErrorNotFound)
-	checkEndSurvivesLossOfOwnerAndStore(t, c, members[0], standby)
 }
 
 func TestEndDropsASilentStandbyJustAfterAStoreOutage(t *testing.T) {
