@@ -40,8 +40,8 @@ func TestFirstSenderReportsMisorderNoShownFrame(t *testing.T) {
 	for _, clock := range []*capture.Clock{upper, lower, fallbackClock} {
 		clock.AnchorTime, clock.HasReport = origin, true
 	}
-	for _, captureAt := range []time.Duration{150, 350, 450} {
-		sendFrame(sharp.fallback, fallbackClock, captureAt*time.Millisecond)
+	for _, captureAt := range []time.Duration{150 * time.Millisecond, 350 * time.Millisecond, 450 * time.Millisecond} {
+		sendFrame(sharp.fallback, fallbackClock, captureAt)
 	}
 
 	if _, isShown := shownLabels[450*time.Millisecond]; !isShown {
