@@ -26,6 +26,8 @@ const (
 	withholdNoticeTime = 500 * time.Millisecond
 	// takeoverUpgradeDelay keeps a lossy link on the lowest layers while every tile's keyframe arrives at once.
 	takeoverUpgradeDelay = time.Second
+	// A fall under staleReplicaShare of the replicated estimate goes to the standbys at once, or a new owner would overflow the link.
+	staleReplicaShare = 0.7
 )
 
 // downlink chooses what one receiver is sent next, within its estimate.
@@ -41,8 +43,10 @@ type downlink struct {
 	delivery        transmit.DeliveryRun
 	// speechTime is the capture time of the latest speech that the client has acknowledged after the end of the delivery term.
 	speechTime eventloop.Time
-	parity     parityWindow
-	repair     repairer
+	// replicatedEstimate is that of the latest replica, or 0 once another has been requested.
+	replicatedEstimate bwe.Bitrate
+	parity             parityWindow
+	repair             repairer
 
 	transmit.Link
 }
@@ -51,7 +55,7 @@ func (d *downlink) initialize(r *Receiver, replica *connection.Replica) {
 	d.receiver = r
 	d.Initialize(&r.State, r.output, replica, func() { r.engine.ready.addAndSchedule(r) })
 	if replica != nil {
-		if replica.IsDownlinkSaturated {
+		if replica.IsDownlinkSaturated && !r.room.HasPreviousOwnerExited {
 			d.overlapDuration = connection.InputTimeout
 		}
 		if d.IsLossy() {
@@ -60,6 +64,11 @@ func (d *downlink) initialize(r *Receiver, replica *connection.Replica) {
 	}
 	d.UpdateEstimate()
 	d.updateBatching()
+}
+
+// hasUnconfirmedEstimate reports whether the estimate is inherited, and no feedback has covered a packet of this node.
+func (d *downlink) hasUnconfirmedEstimate() bool {
+	return d.repair.nextReported == 0 && d.receiver.TakeoverTime != 0
 }
 
 func (d *downlink) isWithholdingVideo(now eventloop.Time) bool {
@@ -82,6 +91,10 @@ func (d *downlink) handleFeedback(body []byte) {
 	d.updateBatching()
 	if allocated := r.view.allocation.estimate; d.Estimate < allocated.Scale(0.9) || d.Estimate > allocated.Scale(1.3) {
 		r.view.allocateLayers()
+	}
+	if d.Estimator.GetEstimate() < d.replicatedEstimate.Scale(staleReplicaShare) {
+		d.replicatedEstimate = 0
+		r.output.HandleReplicaChange()
 	}
 	d.recordDelivery(now, results)
 	d.handleUnreportedPackets(now, results)

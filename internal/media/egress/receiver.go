@@ -7,6 +7,7 @@ import (
 	"github.com/curvato/steadycall/internal/media/allocator"
 	"github.com/curvato/steadycall/internal/media/connection"
 	"github.com/curvato/steadycall/internal/media/egress/audio"
+	"github.com/curvato/steadycall/internal/media/ingest"
 	"github.com/curvato/steadycall/internal/media/rtppacket"
 	"github.com/curvato/steadycall/internal/media/transmit"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
@@ -71,9 +72,21 @@ func (r *Receiver) isRamping(now eventloop.Time) bool {
 		(r.ConnectionTime == 0 || now.Sub(r.ConnectionTime) < rampTime)
 }
 
-// HandleConnection holds the video while a previous owner's may still fill the link.
-func (r *Receiver) HandleConnection() {
+// HandleConnection holds the video while a previous owner's may still fill the link. After a takeover it sends the
+// frames of the audible sources that have arrived before the client's first connection.
+func (r *Receiver) HandleConnection(audible []*ingest.Microphone) {
+	if now := r.engine.Loop.Now(); r.TakeoverTime != 0 && r.ConnectionTime == now {
+		for _, source := range audible {
+			if r.canHear(source) {
+				r.audio.ForwardRecentFrames(now, source)
+			}
+		}
+	}
 	r.downlink.Pacer.HoldUntil(r.ConnectionTime.Add(r.downlink.overlapDuration))
+}
+
+func (r *Receiver) canHear(source *ingest.Microphone) bool {
+	return r.IsConnected && r.Config.Rights.CanSubscribe && r.Config.MemberID != source.GetMemberID()
 }
 
 // HandleRTCP takes one packet of a compound. It ignores the kinds that concern the uplink.
@@ -125,4 +138,5 @@ func (r *Receiver) AppendSenderReports(compound []byte, now eventloop.Time) []by
 func (r *Receiver) FillReplica(replica *connection.Replica) {
 	replica.Tiles = slices.Clone(r.view.states)
 	r.downlink.FillReplica(replica)
+	r.downlink.replicatedEstimate = replica.Estimate
 }

@@ -73,7 +73,7 @@ func (d *downlink) rankRedundancy(record *transmit.Record) int {
 }
 
 func (d *downlink) needsRedundancy() bool {
-	return !d.receiver.GetShedding().SavesPackets && d.IsLimited() && d.VideoCost > 0
+	return !d.receiver.GetShedding().SavesPackets && d.IsLimited() && d.VideoCost > 0 && !d.hasUnconfirmedEstimate()
 }
 
 // sendRedundancy spends budget that no layer can use on duplicates. It returns when to call it again.
@@ -116,7 +116,7 @@ func (d *downlink) planDuplicate(now eventloop.Time, transportSequence uint16) {
 	}
 	if t.isFallback() && d.IsFeedbackLate(now) {
 		slack, limit = 0, maxUnrepairedRisk
-	} else if t.isFallback() && f.IsKey && t.isRestoring(now) {
+	} else if t.isRestoredBy(now, f) {
 		slack, limit = 0, maxRetransmissionRisk
 	}
 	if t.target.Layer >= 0 && d.ComputeRisk(1+int(record.DuplicateCount), slack) > limit {

@@ -267,7 +267,7 @@ func (d *downlink) pruneRepairs(now eventloop.Time) {
 		record := d.FindPacket(request.sequence)
 		f := d.getUsefulFrame(now, record)
 		if f == nil || (request.isDuplicate || f.Temporal > 0 && d.getTile(record).isFallback()) &&
-			!d.hasRoomForDuplicate(now) {
+			!d.hasRoomForDuplicate(now) && !d.getTile(record).isRestoredBy(now, f) {
 			if record != nil {
 				if record.IsQueued = false; f == nil && !request.isDuplicate {
 					d.abandonRepair(record)

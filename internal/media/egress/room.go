@@ -40,6 +40,8 @@ type Room struct {
 	Dominant protocol.MemberID
 	// IsVideoStopped means that a new owner has the room.
 	IsVideoStopped bool
+	// HasPreviousOwnerExited means that the room was taken from a process that can send no more.
+	HasPreviousOwnerExited bool
 	// Ownership is that of the latest beacon.Proof.
 	Ownership []beacon.Term
 
@@ -116,12 +118,11 @@ func (r *Room) releaseTrack(source *track) {
 // ForwardAudio offers a frame to every receiver, behind the video that is held for it.
 func (r *Room) ForwardAudio(now eventloop.Time, source *ingest.Microphone, f *ingest.AudioFrame) {
 	r.batchTimer.Stop()
-	memberID := source.GetMemberID()
 	for receivers := range slices.Chunk(r.receivers, prefetchGroupSize) {
 		prefetchSends(receivers, source)
 		for _, receiver := range receivers {
 			receiver.downlink.flushBatch()
-			if receiver.Config.MemberID != memberID && receiver.IsConnected && receiver.Config.Rights.CanSubscribe {
+			if receiver.canHear(source) {
 				receiver.audio.ForwardFrame(now, source, f)
 			}
 		}

@@ -122,6 +122,9 @@ func (d *downlink) getSendTime(now eventloop.Time, isFallback bool) eventloop.Ti
 	switch queueDelay := d.Estimator.PredictQueueDelay(now); {
 	case isFallback && now < r.ConnectionTime.Add(d.overlapDuration):
 		return r.ConnectionTime.Add(d.overlapDuration)
+	case isFallback && d.hasUnconfirmedEstimate():
+		// The first audio of a distant sender may still be on its way, and would wait behind every tile's keyframe.
+		return now.Add(queueDelay - bwe.TargetPredictedDelay)
 	case isFallback:
 		audioLimit := queueDelay + d.GetSlack(now, now.Add(-r.audio.GetMaxAge(now))) - minAudioSlack
 		limit := min(max(audioLimit, minFallbackQueue), maxFallbackQueue, d.Estimator.GetQueueLimit()*4/5)

@@ -67,8 +67,18 @@ func (s *videoSlot) beginFrame(now eventloop.Time, f *frames.Frame) {
 	}
 	s.pendingPacketCount = 0
 	if f.Temporal == 0 && r.Config.Capabilities.HasPlayoutDelay {
-		s.SetPlayoutDelay(s.tile.getPlayoutDelay())
+		s.SetPlayoutDelay(s.tile.getSharp().rampPlayoutDelay(now))
 	}
+}
+
+// rampPlayoutDelay returns the delay of a frame of either stream. A takeover empties the client's buffers, so the
+// first picture has none. The delay then grows by two fifths of the elapsed time, which keeps the base frames of a fallback
+// stream under 200 ms apart.
+func (t *tile) rampPlayoutDelay(now eventloop.Time) time.Duration {
+	if t.isRestoring(now) && (t.fallback == nil || t.fallback.isRestoring(now)) {
+		t.rampStartTime = now
+	}
+	return min(t.getPlayoutDelay(), now.Sub(t.rampStartTime)/5*2)
 }
 
 // getPlayoutDelay returns the jitter buffer delay that hides repair on the

@@ -71,7 +71,9 @@ type tile struct {
 	pictureTime eventloop.Time
 	// keyframeWaitTime is when the queue last waited for a keyframe of the target layer. That wait makes no base frame overdue.
 	keyframeWaitTime eventloop.Time
-	progress         tileProgress
+	// rampStartTime is when the tile was last sent a base frame before its first delivered keyframe after a takeover, or 0.
+	rampStartTime eventloop.Time
+	progress      tileProgress
 	fallbackState
 	deadlineState
 
@@ -280,6 +282,11 @@ func (t *tile) getKeyframeUrgency(now eventloop.Time) keyframe.Urgency {
 // isRestoring reports whether the tile still awaits its first picture after a takeover.
 func (t *tile) isRestoring(now eventloop.Time) bool {
 	return !t.hasDeliveredKeyframe && now.Sub(t.receiver.TakeoverTime) < connection.RestorationTime
+}
+
+// isRestoredBy reports whether f is a keyframe that gives a fallback stream its first picture after a takeover.
+func (t *tile) isRestoredBy(now eventloop.Time, f *frames.Frame) bool {
+	return f.IsKey && t.isFallback() && t.isRestoring(now)
 }
 
 func (t *tile) isSpeaker() bool { return t.track.ID.MemberID == t.track.room.Dominant }

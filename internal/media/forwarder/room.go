@@ -32,6 +32,7 @@ func (e *Engine) NewRoom(config RoomConfig) *Room {
 	room.sections.room = room
 	room.speakers = speakerSet{room: room, timer: e.worker.Loop.NewTimer(room.speakers.updateSpeakers)}
 	room.egress.Initialize(e.egress, room.partitions.handleNewTrack)
+	room.egress.HasPreviousOwnerExited = config.HasPreviousOwnerExited
 	e.rooms = append(e.rooms, room)
 	return room
 }

@@ -185,6 +185,9 @@ func (m *Microphone) GetPresentDelay() time.Duration {
 	return max(m.delay, m.uplink.downlink.Estimator.GetMinRTT()/2+m.uplink.steering.estimator.GetQueueDelay())
 }
 
+// GetHighestSequence returns the sequence number of the newest packet, or 0.
+func (m *Microphone) GetHighestSequence() int64 { return m.sequences.GetHighest() }
+
 // GetFrame returns nil for a frame that is missing or too old.
 func (m *Microphone) GetFrame(sequence int64) *AudioFrame {
 	if stored := &m.frames[sequence%AudioHistorySize]; stored.Sequence == sequence {

@@ -134,7 +134,10 @@ func (t *Track) isKeyframeArriving(now eventloop.Time) bool {
 		}
 		for _, assembler := range layer.stream.assemblers {
 			for _, pending := range assembler.Pending {
-				if f := pending.Frame; pending.CompletionTime == 0 && (f.IsKey || !pending.HasFirst) && len(f.Data) > largeFrameSize {
+				// Nothing requests the start of an upper layer's first frame, which a previous owner may have received.
+				f := pending.Frame
+				canGetStart := !pending.HasFirst && (index == 0 || uint32(f.Timestamp) != layer.stream.firstTimestamp)
+				if pending.CompletionTime == 0 && (f.IsKey || canGetStart) && len(f.Data) > largeFrameSize {
 					return true
 				}
 			}

@@ -128,6 +128,10 @@ func (s *VideoStream) wasOvertakenBeforeTakeover(keyframe *assembly.PendingFrame
 	if !isKnown || keyframe.StartTime.Sub(s.sender.client.TakeoverTime) > connection.RestorationTime {
 		return false
 	}
+	// Once the sender has switched to this node, its later pictures cannot reach the previous owner.
+	if switchTicks := s.sender.inheritedClocks.switchTicks; switchTicks != 0 && int32(keyframeTicks-switchTicks) >= 0 {
+		return false
+	}
 	return slices.ContainsFunc(s.listSiblingStreams(), func(other *VideoStream) bool {
 		if other == nil || other == s || other.track.Layers[other.layer].stream != other || other.firstPacketTime == 0 || other.firstPacketTime > keyframe.StartTime {
 			return false

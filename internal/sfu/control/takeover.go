@@ -59,7 +59,7 @@ func (s *standbyRoom) promote(isPlanned bool) {
 	r.sections.Inherit(status.Sections)
 	r.sections.RunTick()
 	n.handleSurge()
-	r.sendCommand(mediaplane.PromoteRoom{Room: s.key})
+	r.sendCommand(mediaplane.PromoteRoom{Room: s.key, HasPreviousOwnerExited: s.watch.peer.HasExited()})
 	r.media.UpdateBeaconProof()
 	r.media.ReportAwaitedSenders()
 	r.updateCounts()

@@ -33,7 +33,11 @@ type Relay struct {
 
 // PromoteRoom makes a standby the owner: it nominates every session that has a
 // Replica, until acknowledged, and forwards media.
-type PromoteRoom struct{ Room RoomKey }
+type PromoteRoom struct {
+	Room RoomKey
+	// HasPreviousOwnerExited means that no video of that node can overlap with the new owner's.
+	HasPreviousOwnerExited bool
+}
 
 // SetProof lets an owner's workers raise the watermarks of the room's clients.
 type SetProof struct {

@@ -29,20 +29,20 @@ type room struct {
 func newRoom(w *Worker, command mediaplane.OpenRoom) *room {
 	r := &room{worker: w, key: command.Room, sessionsByMember: map[protocol.MemberID]*session{}}
 	if !command.IsStandby {
-		r.promote()
+		r.promote(false)
 	}
 	return r
 }
 
 func (r *room) isOwner() bool { return r.media != nil }
 
-func (r *room) promote() {
+func (r *room) promote(hasPreviousOwnerExited bool) {
 	if r.isOwner() {
 		return
 	}
 	r.isCheckingClients = false
 	r.media = r.worker.engine.NewRoom(forwarder.RoomConfig{
-		Epoch: r.key.Epoch,
+		Epoch: r.key.Epoch, HasPreviousOwnerExited: hasPreviousOwnerExited,
 		HandleSpeakers: func(speakers protocol.Speakers) {
 			r.worker.config.Emit(mediaplane.SpeakersChanged{Room: r.key, Speakers: speakers})
 		},

@@ -126,7 +126,7 @@ func (w *Worker) HandleCommand(command mediaplane.Command) {
 	case mediaplane.SendRelayProbe:
 		w.sendRelayProbe(command)
 	case mediaplane.PromoteRoom:
-		w.runOnRoom(command.Room, (*room).promote)
+		w.runOnRoom(command.Room, func(r *room) { r.promote(command.HasPreviousOwnerExited) })
 	case mediaplane.SetProof:
 		if r := w.rooms[command.Room]; r != nil && r.isOwner() {
 			r.media.SetProof(command.Proof)

@@ -247,6 +247,20 @@ func (a *Slots) ForwardFrame(now eventloop.Time, source *ingest.Microphone, f *i
 	a.sendFrame(now, index, f)
 }
 
+// ForwardRecentFrames sends the stored frames of source that can still be played, oldest first. It omits those that
+// were due here before the takeover, which the previous owner may have forwarded.
+func (a *Slots) ForwardRecentFrames(now eventloop.Time, source *ingest.Microphone) {
+	if !source.IsPublished || !source.IsAudible(now) {
+		return
+	}
+	last, startTime := source.GetHighestSequence(), a.client.TakeoverTime.Add(-source.GetPresentDelay())
+	for sequence := max(last-maxAudioGap, 0) + 1; sequence <= last; sequence++ {
+		if f := source.GetFrame(sequence); f != nil && f.CaptureTime >= startTime && a.link.GetSlack(now, f.CaptureTime) > 0 {
+			a.ForwardFrame(now, source, f)
+		}
+	}
+}
+
 func (a *Slots) bindSource(now eventloop.Time, slot *slotState, source *ingest.Microphone, f *ingest.AudioFrame) {
 	// The frames before f may have been lost on the uplink, and be repaired later.
 	first := f.Sequence
