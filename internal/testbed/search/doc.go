@@ -10,6 +10,7 @@
 //     schedules also throttle several nodes.
 //   - --regions: spreads the cluster and the members over three regions. Two thirds of the schedules also fail a whole
 //     region. Each runs 20 s longer, for the rooms to return.
+//   - --audience: adds one to three audience members to each room, with promotions, demotions and removals.
 //   - --spread: divides every room into sections of one or two members, so that it spans nodes.
 //   - --requests: adds data messages, resumes, mutes, blocks, removals and ends to the seed's schedule, and up to two
 //     partitions that can cut clients off with their node. With --extended, one schedule in four instead loses the store and
