@@ -35,6 +35,7 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 
 - [Shortening the store's pauses](store-failover.md)
 - [A store member never resumes its Raft identity](store-recovery.md)
+- [A store with a backlog](store-backlog.md)
 - [Verifying a restart of the whole store](store-restarts.md)
 - [Recovering the store by lineage](store-lineage.md) \*
 
