@@ -18,7 +18,8 @@ type Observation struct {
 // accountsFor reports whether the store has everything that witness had seen, or a generation that has replaced it.
 func (o Observation) accountsFor(witness wire.GenerationWitness) bool {
 	return o.Record.Replaces(witness.ID) || !witness.IsLost && witness.ID == o.Record.ID &&
-		cmp.Or(o.Record.RestartRevision, o.Revision) >= witness.Revision && store.IsSameStore(o.StoreID, o.Record.StoreID)
+		cmp.Or(o.Record.RestartRevision, o.Revision) >= witness.Revision && store.IsSameStore(o.StoreID, o.Record.StoreID) &&
+		o.Revision >= witness.UnverifiedRevision && o.Record.entry.Revision >= witness.UnverifiedRecordRevision
 }
 
 // Tracker is what one process knows of the generations. It has no clock and does no I/O. The zero value knows nothing.
@@ -84,6 +85,8 @@ func (t *Tracker) MergeWitness(other wire.GenerationWitness) {
 	}
 	known := &t.witnesses[index]
 	known.Revision, known.IsLost = max(known.Revision, other.Revision), known.IsLost || other.IsLost
+	known.UnverifiedRevision = max(known.UnverifiedRevision, other.UnverifiedRevision)
+	known.UnverifiedRecordRevision = max(known.UnverifiedRecordRevision, other.UnverifiedRecordRevision)
 	if other.OpenID == other.ID {
 		known.OpenID = other.OpenID
 	}
@@ -101,7 +104,7 @@ func (t *Tracker) HandleRead(expected []wire.GenerationWitness, observed Observa
 	seen := wire.GenerationWitness{ID: record.ID, OpenID: record.getOpenID(), Revision: observed.Revision}
 	if observed.StoreID != record.StoreID {
 		// Only the revisions of a verified store vouch for a restart.
-		seen.Revision = 0
+		seen.Revision, seen.UnverifiedRevision, seen.UnverifiedRecordRevision = 0, observed.Revision, record.entry.Revision
 	}
 	for _, witness := range expected {
 		if !observed.accountsFor(witness) {

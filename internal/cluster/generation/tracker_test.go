@@ -109,3 +109,24 @@ func TestCheckTokenComparesTheIssueTime(t *testing.T) {
 		}
 	}
 }
+
+func TestUnverifiedStoreProvesALaterRollback(t *testing.T) {
+	observe := func(restartCount uint32, recordRevision, revision int64) Observation {
+		record := Record{ID: "b", entry: store.Entry{Revision: recordRevision}}
+		return Observation{Record: record, StoreID: store.NewRestartID(0, restartCount), Revision: revision}
+	}
+	for name, test := range map[string]struct {
+		observed Observation
+		isLoss   bool
+	}{
+		"same state":     {observe(2, 11, 14), false},
+		"lower revision": {observe(2, 11, 13), true},
+		"earlier record": {observe(2, 10, 99), true},
+	} {
+		tracker := &Tracker{}
+		readInto(tracker, observe(1, 11, 14))
+		if readInto(tracker, test.observed); tracker.IsRecovering() != test.isLoss || tracker.IsOpen() {
+			t.Errorf("%s: IsRecovering is %t and IsOpen is %t, expected %t and false", name, tracker.IsRecovering(), tracker.IsOpen(), test.isLoss)
+		}
+	}
+}

@@ -20,6 +20,9 @@ type GenerationWitness struct {
 	OpenID string
 	// Revision is the highest that any process is known to have seen in the generation.
 	Revision int64
+	// UnverifiedRevision is the same for a store whose restart was not verified, and UnverifiedRecordRevision that of the
+	// generation's record there. They vouch for no restart, but a lower revision proves a rollback.
+	UnverifiedRevision, UnverifiedRecordRevision int64
 	// IsLost means that the store has lost data of the generation.
 	IsLost bool
 }

@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -124,6 +125,31 @@ func TestStoreRestartWithoutALossKeepsItsGenerationAndTokens(t *testing.T) {
 			if actual := c.ReadGeneration(); actual.ID != earlier.ID || actual.MinIssueMillis != 0 || actual.StoreID != c.Database.ID {
 				t.Fatalf("the generation is %+v, expected %+v with StoreID %d", actual, earlier, c.Database.ID)
 			}
+		})
+	}
+}
+
+func TestRollbackDuringTheVerificationOfARestartStartsAGeneration(t *testing.T) {
+	t.Parallel()
+	for _, losesRoom := range []bool{false, true} {
+		t.Run(fmt.Sprint("losesRoom ", losesRoom), func(t *testing.T) {
+			t.Parallel()
+			c := controltest.New(t, controltest.Options{})
+			c.Loop.RunFor(2 * time.Second)
+			image, earlier, late := c.Database.Clone(), c.ReadGeneration(), c.Nodes[0]
+			if losesRoom {
+				c.StartRoom(room, 2)
+			}
+			late.Kill()
+			restartStore(c, c.Database, slices.Concat(c.Nodes[1:], c.Gateways)...)
+			c.WaitUntil(5*time.Second, "the restart awaits the reports", func() bool { return c.ReadGeneration().RestartRevision != 0 })
+			c.Loop.RunFor(time.Second)
+			restartStore(c, image, late)
+			c.WaitUntil(10*time.Second, "the next generation is open", func() bool {
+				record := c.ReadGeneration()
+				return record.Replaces(earlier.ID) && !record.IsWaiting
+			})
+			c.WaitUntil(5*time.Second, "a newcomer joins", c.NewClient("other").Start().IsConfirmed)
 		})
 	}
 }
