@@ -310,6 +310,22 @@ func TestRejoinKeepsItsConnectionsUntilALaterOneAttaches(t *testing.T) {
 	expectEqual(t, "SignallingChanged events", 0, len(getEvents[SignallingChanged](c.fixture)))
 }
 
+func TestOnlyAConfirmedEarlierOwnerReplacesALaterOneThatSendsPackets(t *testing.T) {
+	for _, isProvisional := range []bool{false, true} {
+		c := newCall(t)
+		c.receive(protocol.ServerMessage{Takeover: &protocol.Takeover{Epoch: 2}})
+		c.owner.isStopped = true
+		for range (time.Second + mediaLossTimeout) / pollInterval {
+			c.client.supervisor.handlePacket()
+			c.loop.RunFor(pollInterval)
+		}
+		c.receive(protocol.ServerMessage{Joined: &protocol.Joined{MemberID: ownID, IsProvisional: isProvisional}})
+		c.receive(protocol.ServerMessage{Offer: &protocol.Offer{SessionID: 1, Generation: 3, Epoch: 1}})
+		requests := getSent(c.fixture, func(message *protocol.ClientMessage) *protocol.Rejoin { return message.Rejoin })
+		expectEqual(t, "KeepsSession of the latest request", isProvisional, requests[len(requests)-1].KeepsSession)
+	}
+}
+
 func TestOfferOfEarlierOwnerCausesRejoinOnlyAfterJoinedAndWithoutMedia(t *testing.T) {
 	c := newCall(t)
 	c.receive(protocol.ServerMessage{Takeover: &protocol.Takeover{Epoch: 2}})
