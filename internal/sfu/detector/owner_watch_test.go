@@ -34,6 +34,8 @@ type outage struct {
 	isRemote, isRegionSilent bool
 	// silentOwner is named in a gateway's report of lost media, 400 ms after the fault.
 	silentOwner string
+	// isSpanning makes the room one of several sections. isGrantLate opens the replica 1 s after the fault.
+	isSpanning, isGrantLate bool
 	// reporterCount of the room's clientCount clients report silence to this node, 400 ms after the fault.
 	reporterCount, clientCount int
 	// isStarved means that this node has just had three stalls of 300 ms.
@@ -147,6 +149,13 @@ func newFixture(conditions outage) *fixture {
 	if f.isRemote {
 		monitor.Watch("other", liveness.TickInterval, 0)
 	}
+	if !f.isGrantLate {
+		f.openReplica()
+	}
+	return f
+}
+
+func (f *fixture) openReplica() {
 	f.replica = detector.NewReplica(mediaplane.RoomKey{Name: "room", Epoch: standbyGrant.Epoch}, f)
 	f.watch.AddReplica(f.replica, ownerGrant)
 	message := &wire.Replication{IsDamped: f.isDamped}
@@ -154,8 +163,10 @@ func newFixture(conditions outage) *fixture {
 	if f.isSecond {
 		message.OtherStandby = &wire.Standby{Grant: roster.Grant{Address: "other", Epoch: 2}}
 	}
+	if f.isSpanning {
+		message.Sections = &wire.SectionDirectory{States: make([]wire.SectionState, 2)}
+	}
 	f.replica.HandleReplication(message)
-	return f
 }
 
 func TestVerdictOnAnOwnerThatStopsAnswering(t *testing.T) {
@@ -192,6 +203,12 @@ func TestVerdictOnAnOwnerThatStopsAnswering(t *testing.T) {
 		"silent region, and its only client reports silence": {
 			outage{witnessVerdict: silent, isRemote: true, isRegionSilent: true, reporterCount: 1, clientCount: 1}, detector.Close, 2950, 3050,
 		},
+		"silent region of a section": {
+			outage{witnessVerdict: silent, isRemote: true, isRegionSilent: true, isSpanning: true}, detector.TakeOver, 200, 300,
+		},
+		"silent region from which a section's grant arrives": {
+			outage{witnessVerdict: silent, isRemote: true, isRegionSilent: true, isSpanning: true, isGrantLate: true}, detector.Close, 2950, 3050,
+		},
 		"a witness reaches it":     {outage{witnessVerdict: wire.VerdictAlive}, detector.Close, 2950, 3050},
 		"no witness answers":       {outage{}, detector.Close, 2950, 3050},
 		"no client answers":        {outage{witnessVerdict: silent, areClientsUnreachable: true}, detector.Close, 2950, 3050},
@@ -216,6 +233,9 @@ func TestVerdictOnAnOwnerThatStopsAnswering(t *testing.T) {
 				f.cluster.RecordClientSilence()
 				f.cluster.RecordSilentOwners([]string{f.silentOwner})
 			})
+		}
+		if f.isGrantLate {
+			f.loop.RunAfter(time.Second, f.openReplica)
 		}
 		// Each client sends its report twice.
 		for index := range 2 * f.reporterCount {

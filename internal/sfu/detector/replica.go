@@ -77,7 +77,8 @@ func (r *Replica) advance(evidence ownerEvidence, store StoreState) Verdict {
 	if hasFailed && !hasRestarted && !evidence.hasLostClients && !needsProof && w.mayBeBeyondPartition() {
 		// A section that is cut off has lost the other sections' media, so its takeover also helps in a partition.
 		// If a node of its region answers, so will a witness there, and the first standby must have its turn.
-		if hasFailed = r.isSpanning && w.cluster.IsRegionSilent(w.getRegion()); hasFailed {
+		// After a partition, the owner's grant can arrive while this node's heartbeats still wait for a retransmission.
+		if hasFailed = r.isSpanning && peer.AnsweredTime >= r.openTime && w.cluster.IsRegionSilent(w.getRegion()); hasFailed {
 			w.requestExclusionProof()
 			hasFailed = w.hasExclusionProof()
 		}
