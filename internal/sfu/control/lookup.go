@@ -22,7 +22,7 @@ func (n *Node) startLookups() {
 	n.renewer = lookup.NewRenewer(n.store, n.self.Address)
 	n.lookups = lookup.NewService(lookup.Config{
 		Loop: n.loop, Logger: n.logger, Store: n.store, Network: n.config.Network, Monitor: n.monitor,
-		Holder: roomHolder{n}, Address: n.self.Address, GetRetiredEpoch: n.archive.GetRetiredEpoch,
+		Holder: roomHolder{n}, Address: n.self.Address, GetRetiredEpoch: n.archive.GetRetiredEpoch, IsInLostRegion: n.cluster.IsInLostRegion,
 	})
 	n.scanner = cleanup.Start(cleanup.Config{
 		Loop: n.loop, Logger: n.logger, Store: n.store, Network: n.config.Network, Registry: n.registry,

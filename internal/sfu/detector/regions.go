@@ -68,6 +68,12 @@ func (c *Cluster) RecordRegionReply(address string, sendTime eventloop.Time) {
 // IsRegionLost reports whether clients lost the media of region as it fell silent.
 func (c *Cluster) IsRegionLost(region string) bool { return c.regionLossTimes[region] != 0 }
 
+// IsInLostRegion reports whether the region of the node at address is lost, and still silent.
+func (c *Cluster) IsInLostRegion(address string) bool {
+	region := c.getRegion(address)
+	return c.IsRegionLost(region) && c.IsRegionSilent(region)
+}
+
 // IsRegionSilent reports whether region has watched peers, and all are down.
 func (c *Cluster) IsRegionSilent(region string) bool {
 	peers := c.listRegionPeers(region)

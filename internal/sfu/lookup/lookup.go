@@ -74,7 +74,9 @@ func (l *lookup) queryHolders() {
 		return
 	}
 	l.timer = l.Monitor.RunAfter(QueryTimeout+roundTrip+l.Monitor.GetStarvationDelay(), func() {
-		if l.request.MayBePartitioned || !l.request.HasLostMedia && l.Store.WasRecentlyLate() {
+		// The connections to a lost region are not recovering from a partition, and the store is always late after that loss.
+		mayAnswerLater := slices.ContainsFunc(l.queried, func(address string) bool { return !l.IsInLostRegion(address) })
+		if mayAnswerLater && (l.request.MayBePartitioned || !l.request.HasLostMedia && l.Store.WasRecentlyLate()) {
 			l.finish(wire.Location{Owner: l.header.Owner})
 		} else {
 			l.claimUnlessRenewed()

@@ -72,6 +72,8 @@ type Config struct {
 	Address string
 	// GetRetiredEpoch returns the highest epoch that this node has seen for the room with header.
 	GetRetiredEpoch func(header roster.Header) profile.Epoch
+	// IsInLostRegion reports whether the region of the node at address is silent, and its clients have lost their media.
+	IsInLostRegion func(address string) bool
 }
 
 // Service runs the lookups of one node.

@@ -58,6 +58,7 @@ func newNode() *testNode {
 		Loop: loop, Logger: slog.New(slog.DiscardHandler), Store: n, Network: n, Holder: n, Address: "node",
 		Monitor:         liveness.New(loop, n, func() {}),
 		GetRetiredEpoch: func(roster.Header) profile.Epoch { return 0 },
+		IsInLostRegion:  func(string) bool { return false },
 	})
 	return n
 }
