@@ -46,6 +46,9 @@ func (c *Connection) handleJoin(join *protocol.Join) *protocol.Error {
 			refusal.RetryAfterMillis = redirectRetryMillis
 		}
 	}
+	if refusal == nil && g.isRegionCutOff() {
+		return newCutOffError()
+	}
 	if refusal != nil && find.PreviousID == 0 && (join.Attempt <= 1 || period.CheckExpiry(now.Add(-roster.Retention)) != nil) {
 		return refusal
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/placement"
 	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/protocol"
 )
 
 // maxRegionRefusalCount is the number of a region's nodes that must refuse a room before it overflows to the next region.
@@ -85,4 +86,28 @@ func (r *route) chooseNearestNode(excluded []*nodeLink, sizeHint int) *nodeLink 
 // getRefusalLimit returns the number of nodes that must refuse a room before its joins are refused.
 func (g *Gateway) getRefusalLimit() int {
 	return max(maxRefusalCount, maxRegionRefusalCount*len(g.regions.names))
+}
+
+// isRegionCutOff reports whether the nodes that answer are all in one of several regions, and some have lost the store
+// while none has reached it lately. A client then needs another region's gateway for a join, or for an owner there.
+func (g *Gateway) isRegionCutOff() bool {
+	if len(g.regions.names) < 2 {
+		return false
+	}
+	hasLostStore := false
+	for _, link := range g.linkList {
+		load := &link.peer.Load
+		switch {
+		case link.isDown:
+		case g.getNodeRegion(link.peer.Address) != g.getMemberRegion(""), load.StoreReplyAge != 0 && load.StoreReplyAge < isolationTimeout:
+			return false
+		default:
+			hasLostStore = hasLostStore || load.IsStoreUnreachable
+		}
+	}
+	return hasLostStore
+}
+
+func newCutOffError() *protocol.Error {
+	return newUnavailable("this gateway's region reaches neither the other regions nor the store")
 }
