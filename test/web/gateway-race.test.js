@@ -94,6 +94,22 @@ test('a redial beside an open connection races the next two gateways', (t) => {
   );
 });
 
+test('a redial after a silent gateway races the next two gateways', (t) => {
+  const { sockets } = startSignalling(t);
+  sockets[0].finishHandshake();
+  // The silence timeout, the back-off and the head start.
+  for (const delayMs of [3000, 50, HEAD_START_MS]) t.mock.timers.tick(delayMs);
+  assert.deepEqual(
+    sockets.map(({ host, readyState }) => [host, readyState]),
+    [
+      ['far', 3],
+      ['silent', 0],
+      ['second', 0],
+      ['nearest', 0],
+    ],
+  );
+});
+
 test('close ends every handshake of the race', (t) => {
   const { signalling, sockets } = startSignalling(t);
   t.mock.timers.tick(HEAD_START_MS);

@@ -112,6 +112,8 @@ export class Signalling {
   #attempt = 0;
   /** @type {GatewayRace | undefined} */
   #race;
+  /** Whether a connection has timed out in silence since the latest attempt. */
+  #followsSilence = false;
   #dialTime = 0;
   /** The end of the back-off, if the latest attempt failed before any message. */
   #redialTime = Infinity;
@@ -180,9 +182,11 @@ export class Signalling {
     const socket = this.#createSocket(url, isFirefox ? getFirefoxRetryUrl(url, retryCount) : url);
     if (!socket) return this.open();
     const connection = this.#addConnection(socket, url, attempt);
-    // The gateway of an earlier connection that is still open may have failed together with its region.
+    // The gateway of an earlier connection that is still open, or was silent, may have failed together with its region.
     if (!this.#race) this.#startRace(connection, attempt, FIRST_RIVAL_COUNT);
-    else if (this.#connections.length > 1) this.#startRace(connection, attempt, REDIAL_RIVAL_COUNT);
+    else if (this.#connections.length > 1 || this.#followsSilence)
+      this.#startRace(connection, attempt, REDIAL_RIVAL_COUNT);
+    this.#followsSilence = false;
   }
 
   /**
@@ -471,6 +475,7 @@ export class Signalling {
   #restartSilenceTimer(connection) {
     connection.silenceTimer.startTimeout(SILENCE_TIMEOUT_MS, () => {
       const message = `no message from ${connection.url} for ${SILENCE_TIMEOUT_MS} ms`;
+      this.#followsSilence = true;
       this.#replaceConnection(connection, new SteadycallError('unreachable', message));
     });
   }

@@ -49,6 +49,8 @@ type Dialer struct {
 	HandleError func(err error)
 
 	latest *connection
+	// inputTime is that of the latest dial or message, or nil.
+	inputTime atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
 	// urlOrder is the cycle of the attempts, and openURLs has an element for each open connection.
@@ -232,6 +234,7 @@ func (c *connection) receiveMessages(ctx context.Context, dialer *Dialer, attemp
 		if c.isClosed.Load() {
 			continue
 		}
+		dialer.inputTime.Store(new(time.Now()))
 		message, err := protocol.DecodeServerMessage(encoded)
 		if err != nil {
 			return fmt.Errorf("decode message from %s: %w", endpoint, err)

@@ -17,6 +17,8 @@ const (
 	// RedialRivalCount bounds the rivals of a later attempt. The clients of a lost region redial
 	// together, so more would multiply the handshakes of the gateways that are left.
 	RedialRivalCount = 2
+	// A redial after SilenceTime without a dial or a message follows the client's timeout of a silent gateway.
+	SilenceTime = 2500 * time.Millisecond
 	// raceTimeout bounds the wait for the handshakes that lose.
 	raceTimeout = 3 * time.Second
 )
@@ -28,15 +30,16 @@ type dialResult struct {
 }
 
 // listRivals returns the URLs that race against that of attempt. A later attempt has rivals only while an earlier
-// connection is open, whose gateway may have failed together with its region. No gateway with such a connection is a
-// rival, so a near one that lacks the room's owner cannot win every race.
+// connection is open or has just been silent, since its gateway may have failed together with its region. No gateway with an open
+// connection is a rival, so a near one that lacks the room's owner cannot win every race.
 func (d *Dialer) listRivals(attempt uint32) (rivals []string) {
 	count := firstRivalCount
 	if attempt > 1 {
 		count = RedialRivalCount
 	}
-	openURLs := d.listOpenURLs()
-	if !d.PrefersNearest || attempt > 1 && len(openURLs) == 0 {
+	openURLs, inputTime := d.listOpenURLs(), d.inputTime.Load()
+	followsSilence := inputTime != nil && time.Since(*inputTime) >= SilenceTime
+	if !d.PrefersNearest || attempt > 1 && len(openURLs) == 0 && !followsSilence {
 		return nil
 	}
 	for offset := 1; offset < len(d.URLs) && len(rivals) < count; offset++ {
@@ -70,7 +73,7 @@ func (d *Dialer) markOpen(ctx context.Context, url string) {
 // failure of that URL if it comes earlier. The other sockets carry no message, and only rank their gateways.
 func (d *Dialer) dialAttempt(ctx context.Context, attempt uint32) dialResult {
 	url, rivals := d.GetURL(attempt), d.listRivals(attempt)
-	if len(rivals) == 0 {
+	if d.inputTime.Store(new(time.Now())); len(rivals) == 0 {
 		return d.dialURL(ctx, url)
 	}
 	results, winner := make(chan dialResult, 1+len(rivals)), make(chan dialResult, 1)

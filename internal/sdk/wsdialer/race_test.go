@@ -66,3 +66,11 @@ func TestRedialHasRivalsOnlyWhileAConnectionIsOpen(t *testing.T) {
 	checkRivals(2, "c", "d")
 	checkRivals(4, "e", "b")
 }
+
+func TestRedialAfterASilenceHasRivals(t *testing.T) {
+	dialer := &Dialer{URLs: []string{"a", "b", "c", "d", "e"}, KeepsOrder: true, PrefersNearest: true}
+	dialer.inputTime.Store(new(time.Now().Add(-SilenceTime)))
+	if actual, expected := dialer.listRivals(2), []string{"c", "d"}; !slices.Equal(actual, expected) {
+		t.Errorf("rivals of attempt 2: expected %v, actual %v", expected, actual)
+	}
+}

@@ -24,14 +24,16 @@ type client struct {
 	rankedGateways []*process
 	// openGateways has an element for each signalling connection. It belongs to the control plane's phase.
 	openGateways []*process
-	loop         *eventloop.Loop
-	inbox        []datagram
-	sim          *simulation
-	partition    *partition
-	shard        *shard
-	member       *scenario.Participant
-	participant  *harness.Participant
-	random       *rand.Rand
+	// inputTime is that of the latest dial or signalling message, and belongs to the same phase.
+	inputTime   eventloop.Time
+	loop        *eventloop.Loop
+	inbox       []datagram
+	sim         *simulation
+	partition   *partition
+	shard       *shard
+	member      *scenario.Participant
+	participant *harness.Participant
+	random      *rand.Rand
 	// index is the position in partition.clients.
 	index int
 	// transit is the uplink's propagation delay, but at least one window.
@@ -143,7 +145,8 @@ func (c *client) raceGateways(attempt uint32) (winner *process, delay time.Durat
 	}
 	first, count := c.selectGateway(attempt), len(c.sim.gateways)
 	isRefusing := first.instance == nil && canExchange(nil, first)
-	if isAnswering(first) || isRefusing || attempt > 1 && len(c.openGateways) == 0 {
+	followsSilence := c.sim.scheduler.Now().Sub(c.inputTime) >= wsdialer.SilenceTime
+	if isAnswering(first) || isRefusing || attempt > 1 && len(c.openGateways) == 0 && !followsSilence {
 		return first, 0
 	}
 	order := make([]*process, count)
@@ -181,6 +184,7 @@ func (c *client) Dial(attempt uint32, handler sdk.ConnectionHandler) sdk.Connect
 			destination, delay = c.raceGateways(attempt)
 		}
 		connection.destination, c.openGateways = destination, append(c.openGateways, destination)
+		c.inputTime = c.sim.scheduler.Now()
 		connection.traceMessage("dials", []byte(destination.name))
 		connection.socket = c.sim.connect(c.getRouteTo(destination), delay, func(accepted *socket) {
 			connection.gateway = accepted.instance.gateway.Accept(gatewaySocket{connection})
@@ -234,6 +238,7 @@ func (s gatewaySocket) Send(text []byte) {
 	c := s.connection
 	c.socket.remote.send(len(text), func() {
 		c.traceMessage("receives", text)
+		c.client.inputTime = c.client.sim.scheduler.Now()
 		c.client.postToClient(func() {
 			message := &protocol.ServerMessage{}
 			if err := json.Unmarshal(text, message); err != nil {

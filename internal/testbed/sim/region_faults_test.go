@@ -66,3 +66,22 @@ faults: [{at: 8s, action: kill, target: "sfu:busiest", recover_after: 1s}]}`)
 	checkRange(t, "mean video stall", *result.VideoStall.Mean, 0, 0.015)
 	checkRange(t, "rejoins", float64(result.Failover.AllRejoins), 0, 0)
 }
+
+// joinFaultScenario has a call in the failed region, and for 1 s joins to new rooms through its gateways.
+const joinFaultScenario = `{duration: 45s, links: {good: ` + goodLink + `},
+cluster: {regions: {us: 2, eu: 2, in: 2}, zones: 2, region_rtt: {us-eu: 90ms, eu-in: 140ms, us-in: 200ms}},
+rooms: [{size: 3, cameras: 0, links: good, regions: {eu: 1}, join: {over: 1s}},
+  {count: 20, size: 1, cameras: 0, links: good, regions: {eu: 1}, join: {start: %s, over: 1s}}],
+faults: [{at: 5s, action: %s, target: "region:eu", recover_after: 16s}]}`
+
+func TestJoinWhoseGatewayIsLostWithItsRegionWaitsForOneTimeout(t *testing.T) {
+	t.Parallel()
+	_, result := runHealthyScenario(t, fmt.Sprintf(joinFaultScenario, "4.2s", "isolate"))
+	checkRange(t, "longest wait for a join, ms", *result.Joins.AckMaxMillis, 3000, 6000)
+}
+
+func TestGatewaysOfACutOffRegionSendJoinsElsewhere(t *testing.T) {
+	t.Parallel()
+	_, result := runHealthyScenario(t, fmt.Sprintf(joinFaultScenario, "9s", "isolate-peers"))
+	checkRange(t, "longest wait for a join, ms", *result.Joins.AckMaxMillis, 1, 3000)
+}
