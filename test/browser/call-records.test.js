@@ -1,10 +1,11 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { launchChromium } from './harness/browsers.js';
+import { launchChromium, openPage } from './harness/browsers.js';
 import { Call } from './harness/call.js';
 import { Cluster } from './harness/cluster.js';
 import { Link } from './harness/link.js';
 import { waitUntil } from './harness/process.js';
+import { assertCausedByStall, MAJOR_STALL } from './harness/stalls.js';
 
 test('the status page finds a person, acts on them, and explains their call after its node has failed', async (context) => {
   const markupIdentity = '<img src=x> Zoë';
@@ -13,18 +14,19 @@ test('the status page finds a person, acts on them, and explains their call afte
   const chromium = await launchChromium(context);
   const link = await Link.start(context, cluster.mediaAddresses, { roundTripMs: 60, loss: 0.06 });
   await call.addClient(chromium, 'ada');
+  const startTime = Date.now();
   const zoe = await call.addClient(chromium, markupIdentity, { link });
   await call.waitForMedia();
   const fetchRecord = async () => {
     const headers = { Authorization: `Bearer ${cluster.adminToken}` };
     return (await (await fetch(`${cluster.gatewayUrls[0]}/v1/admin/calls?text=zoe`, { headers })).json()).calls[0];
   };
-  await waitUntil('the browser has reported its audio', async () => (await fetchRecord()).call.client?.audioLoss >= 0);
+  await waitUntil('the browser has reported its audio', async () => (await fetchRecord())?.call.client?.audioLoss >= 0);
   const owner = await cluster.waitUntilProtected(call.room, 2);
-  cluster.failProcess(owner, 'SIGKILL');
+  await zoe.measureGaps(cluster.failProcess(owner, 'SIGKILL'), call.getRemoteTiles(zoe), owner.epoch);
   await call.waitForMedia();
 
-  const page = await chromium.newPage();
+  const page = await openPage(chromium);
   page.on('dialog', (dialog) => void dialog.accept());
   /** @param {string} selector @param {string} text */
   const findText = (selector, text) => page.locator(`${selector} ::-p-text("${text}")`);
@@ -42,6 +44,7 @@ test('the status page finds a person, acts on them, and explains their call afte
   await findText('#room-actions', 'Unlock').wait();
   assert.equal(new URLSearchParams(new URL(page.url()).hash.slice(1)).get('identity'), markupIdentity);
   await zoe.page.evaluate(() => probe.room.disconnect());
+  const endTime = Date.now();
   await findText('#calls', 'ended').wait();
   await findText('#calls', `Server ${owner.name} failed`).wait();
   assert.equal(await page.$('img'), null);
@@ -50,7 +53,13 @@ test('the status page finds a person, acts on them, and explains their call afte
   const { reason, call: record } = await fetchRecord();
   const summary = JSON.stringify(record);
   context.diagnostic(summary);
-  assert.deepEqual([reason, record.takeovers, record.transport, record.partial], ['requested', 1, 'udp', false]);
+  assert.deepEqual(
+    [reason, record.takeovers > 0, record.transport, record.partial],
+    ['requested', true, 'udp', false],
+    summary,
+  );
+  if (record.takeovers > 1)
+    await assertCausedByStall(call.clients, MAJOR_STALL, `needless takeover: ${summary}`, startTime, endTime);
   for (const { lossRate } of [record.downlink, record.uplink]) assert.ok(lossRate > 0.03 && lossRate < 0.12, summary);
   assert.ok(record.rttMs >= 60 && record.videoStall !== null && record.client.videoStall !== null, summary);
 });

@@ -1,11 +1,11 @@
 import { test } from 'node:test';
-import { launchChromium } from './harness/browsers.js';
+import { launchChromium, openPage } from './harness/browsers.js';
 import { Cluster } from './harness/cluster.js';
 import { waitUntil } from './harness/process.js';
 
 test('the meeting page joins after the Back button has restored it', async (context) => {
   const [cluster, chromium] = await Promise.all([Cluster.start(context), launchChromium(context)]);
-  const page = await chromium.newPage();
+  const page = await openPage(chromium);
   await page.goto(`${await cluster.fetchMeetingLink('standup', 'ada')}&microphone=off&camera=off`);
   await page.waitForSelector('#prejoin:not([hidden])');
   await page.evaluate(() => (document.body.dataset.isFirstLoad = 'true'));

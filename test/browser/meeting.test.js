@@ -29,16 +29,13 @@ async function saveScreenshot(page, name) {
  * @param {Page} page
  */
 const assertFitsWindow = (page) =>
-  waitUntil(
-    'the page fits the window',
-    () =>
-      page.$$eval('html, .tile, .control, .panel', (elements) =>
-        elements.every((element) => {
-          const { left, top, right, bottom } = element.getBoundingClientRect();
-          return left >= 0 && top >= 0 && right <= innerWidth && bottom <= innerHeight;
-        }),
-      ),
-    3000,
+  waitUntil('the page fits the window', () =>
+    page.$$eval('html, .tile, .control, .panel', (elements) =>
+      elements.every((element) => {
+        const { left, top, right, bottom } = element.getBoundingClientRect();
+        return left >= 0 && top >= 0 && right <= innerWidth && bottom <= innerHeight;
+      }),
+    ),
   );
 
 for (const [browserName, launchBrowser] of Object.entries({ Chromium: launchChromium, Firefox: launchFirefox })) {

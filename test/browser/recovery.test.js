@@ -9,6 +9,7 @@ import { Cluster } from './harness/cluster.js';
 import { joinWithoutMedia } from './harness/signalling-member.js';
 import { Link } from './harness/link.js';
 import { buildCommand, waitUntil } from './harness/process.js';
+import { assertRejoinRequests } from './harness/rejoin-timer.js';
 
 const TOKEN_LIFETIME_SECONDS = 8;
 
@@ -19,6 +20,14 @@ test('a call outlives its token', async (context) => {
   const link = await Link.start(context, cluster.mediaAddresses, { roundTripMs: 60 });
   const peer = await call.addClient(chromium, 'peer');
 
+  // The page's start can outlast the token, so the page opens with another.
+  const guest = await Client.open(
+    chromium,
+    'guest',
+    `${cluster.gatewayUrls[0]}/#token=${await cluster.fetchToken(call.room, 'guest')}&gateways=${cluster.gatewayUrls}`,
+    { link },
+  );
+  await guest.waitForPreview();
   const token = execFileSync(
     buildCommand('cmd/steadycall'),
     [
@@ -38,7 +47,13 @@ test('a call outlives its token', async (context) => {
   ).trim();
   const expiry = sleep(1000 * (TOKEN_LIFETIME_SECONDS + 1));
   const meetingLink = `${cluster.gatewayUrls[0]}/#token=${token}&gateways=${cluster.gatewayUrls}`;
-  const guest = await (await Client.open(chromium, 'guest', meetingLink, { link })).join();
+  await guest.page.evaluate((expiringToken) => {
+    const connect = probe.room.connect.bind(probe.room);
+    /** @type {(urls: string[], token: string, options: object) => Promise<void>} */
+    probe.room.connect = (urls, _, options) => connect(urls, expiringToken, options);
+    /** @type {HTMLElement} */ (document.querySelector('#join-button')).click();
+  }, token);
+  await guest.page.waitForSelector('#call:not([hidden])');
   call.clients.push(guest);
   await call.waitForMedia();
   await expiry;
@@ -68,7 +83,20 @@ test('a call outlives its token', async (context) => {
   });
 
   await context.test('a gateway failure loses and repeats no roster event or data message', async () => {
-    const gateway = cluster.processes.find(({ url }) => url === cluster.gatewayUrls[0]);
+    const banner = await guest.page.evaluateHandle(() => {
+      const element = /** @type {HTMLElement} */ (document.querySelector('#reconnecting'));
+      const state = { wasShown: false };
+      new MutationObserver(() => (state.wasShown ||= !element.hidden)).observe(element, { attributes: true });
+      return state;
+    });
+    // The guest has left its first gateway if that has stalled.
+    const socketUrl = await guest.waitUntil('the guest has one connection', () =>
+      guest.page.evaluate(() => {
+        const sockets = probe.sockets.filter(({ readyState }) => readyState <= WebSocket.OPEN);
+        return sockets.length === 1 && probe.room.state === 'connected' ? sockets[0].url : undefined;
+      }),
+    );
+    const gateway = cluster.processes.find(({ url }) => url && new URL(url).host === new URL(socketUrl).host);
     assert.ok(gateway);
     const faultTime = cluster.failProcess(gateway, 'SIGSTOP');
     const deliveries = [guest, peer].map(({ page }) =>
@@ -77,7 +105,7 @@ test('a call outlives its token', async (context) => {
     const sendAsVisitor = await joinWithoutMedia(context, cluster, call.room, 'visitor');
     await joinWithoutMedia(context, cluster, call.room, 'latecomer');
     sendAsVisitor({ leave: {} });
-    await guest.page.waitForSelector('#reconnecting:not([hidden])');
+    await guest.waitUntil('the page has shown its banner', () => banner.evaluate(({ wasShown }) => wasShown));
     await Promise.all(deliveries);
     await waitUntil(
       'the guest has caught up',
@@ -90,12 +118,10 @@ test('a call outlives its token', async (context) => {
       await waitUntil('the messages have arrived', async () => (await client.getEvents('dataReceived')).length >= 3);
       assert.deepEqual(await client.getEvents('dataReceived'), ['1', '2', '3']);
     }
-    assert.ok(
-      (await guest.getFrames('peer/camera', faultTime)).some(
-        ({ time }) => time > faultTime + 1000 && time < faultTime + 2000,
-      ),
-      'video plays meanwhile',
-    );
+    const [startTime, endTime] = [faultTime + 1000, faultTime + 2000];
+    await guest.waitForVideo('peer/camera');
+    if (!(await guest.getFrames('peer/camera', startTime)).some(({ time }) => time < endTime))
+      await call.assertDelayedByStall('no video has played during the failure', startTime, endTime);
     await call.assertUninterrupted();
   });
 
@@ -109,18 +135,15 @@ test('a call outlives its token', async (context) => {
   });
 
   await context.test('the clients rejoin when the owner and its standbys die together', async () => {
-    const owner = await cluster.waitUntilProtected(call.room, 2);
-    const standbys = await cluster.waitForStandbys(call.room, 2);
-    const faultTime = cluster.failProcess(owner, 'SIGKILL');
-    for (const standby of standbys) cluster.failProcess(standby, 'SIGKILL');
+    await cluster.waitForStandbys(call.room, 2);
+    const [owner, ...standbys] = await cluster.waitForHolders(call.room, 2);
+    let faultTime = 0;
+    await assertRejoinRequests(context, call.clients, 'packets', () => {
+      [faultTime] = [owner, ...standbys].map((node) => cluster.failProcess(node, 'SIGKILL'));
+    });
     for (const client of call.clients) {
-      context.diagnostic(
-        `rejoin of ${client.identity}: ${JSON.stringify(await client.measureGaps(faultTime, call.getRemoteTiles(client)))}`,
-      );
-      const events = await client.page.evaluate(() => probe.events);
-      const delayMs =
-        (events.find(({ name, time }) => name === 'reconnecting' && time >= faultTime)?.time ?? Infinity) - faultTime;
-      assert.ok(delayMs <= 1000, `${client.identity} decided to rejoin after ${delayMs} ms`);
+      const gaps = await client.measureGaps(faultTime, call.getRemoteTiles(client), owner.epoch);
+      context.diagnostic(`rejoin of ${client.identity}: ${JSON.stringify(gaps)}`);
     }
     await call.waitForMedia();
     assert.deepEqual(await peer.getEvents('participantDisconnected'), ['visitor requested']);

@@ -1,5 +1,3 @@
-/** @import { TestContext } from 'node:test' */
-import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { launchChromium, launchFirefox, SMALL_CAMERA } from './harness/browsers.js';
 import { Call } from './harness/call.js';
@@ -7,9 +5,7 @@ import { Client } from './harness/client.js';
 import { Cluster } from './harness/cluster.js';
 import { Link } from './harness/link.js';
 import { waitUntil } from './harness/process.js';
-
-/** Promise 3. */
-const MAX_REQUEST_DELAY_MS = 1000;
+import { assertRejoinRequests } from './harness/rejoin-timer.js';
 
 /** Runs in the page. */
 function forbidWorkers() {
@@ -39,23 +35,6 @@ function failNextRestart() {
   };
 }
 
-/**
- * Waits for each client's first rejoin request after a fault, and checks when its WebSocket sent it.
- * @param {TestContext} context
- * @param {Client[]} clients
- * @param {number} faultTime
- */
-async function assertRequestsInTime(context, clients, faultTime) {
-  for (const { identity, page } of clients) {
-    const time = await waitUntil(`${identity} has sent a rejoin request`, () =>
-      page.evaluate((startTime) => probe.rejoinTimes.find((time) => time >= startTime), faultTime),
-    );
-    const summary = `${identity} sent its request after ${time - faultTime} ms`;
-    context.diagnostic(summary);
-    assert.ok(time - faultTime <= MAX_REQUEST_DELAY_MS, summary);
-  }
-}
-
 test('silent tabs ask to rejoin within 1 s of a hang, and keep their peer connections', async (context) => {
   const firefox = await launchFirefox(context);
   const chromium = await launchChromium(context, SMALL_CAMERA, [], { isThrottled: true });
@@ -81,9 +60,10 @@ test('silent tabs ask to rejoin within 1 s of a hang, and keep their peer connec
   await call.assertUninterrupted();
 
   const nodes = cluster.processes.filter(({ role }) => role === 'sfu');
-  for (const { pid } of nodes) process.kill(pid, 'SIGSTOP');
   try {
-    await assertRequestsInTime(context, call.clients, Date.now());
+    await assertRejoinRequests(context, call.clients, 'packets', () => {
+      for (const { pid } of nodes) process.kill(pid, 'SIGSTOP');
+    });
   } finally {
     for (const { pid } of nodes) process.kill(pid, 'SIGCONT');
   }
@@ -102,12 +82,14 @@ test('listeners ask to rejoin within 1 s if a takeover does not restore the spea
   const link = await Link.start(context, cluster.mediaAddresses, {});
   const speaker = await call.addClient(chromium, 'speaker', { link, sources: ['microphone'] });
   for (const listener of listeners) await listener.waitForAudio(1);
-  const owner = await cluster.waitUntilProtected(call.room, call.clients.length);
+  await call.waitUntilProtected();
   await call.assertUninterrupted();
 
-  await link.setConditions({ loss: 1 });
-  const faultTime = cluster.failProcess(owner, 'SIGKILL');
-  await assertRequestsInTime(context, listeners, faultTime);
+  const owner = await call.waitUntilProtected();
+  await assertRejoinRequests(context, listeners, 'speech', async () => {
+    await link.setConditions({ loss: 1 });
+    cluster.failProcess(owner, 'SIGKILL');
+  });
   await link.setConditions({});
   for (const listener of listeners) await listener.waitForAudio(1);
   call.clients = call.clients.filter((client) => client !== speaker);

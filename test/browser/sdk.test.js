@@ -7,7 +7,9 @@ import { Cluster } from './harness/cluster.js';
 import { pressWithControl } from './harness/keyboard.js';
 import { GREY_STEP, joinGreySenders } from './harness/grey-senders.js';
 import { waitUntil } from './harness/process.js';
+import { assertCausedByStall, MAJOR_STALL, MINOR_STALL } from './harness/stalls.js';
 
+const AUDIO_SLOT_COUNT = 3;
 /** More senders than audio slots, so that a new speaker's video changes its slot. */
 const SENDER_COUNT = 5;
 
@@ -30,8 +32,11 @@ function recordPictures(greyStep) {
       const identity = video.parentElement?.dataset.identity;
       // Firefox can show one black frame between two slots; that is nobody's picture.
       if (level > 0) record.pictures.add(`${identity} shows sender-${level - 1}`);
-      for (const { id } of /** @type {MediaStream} */ (video.srcObject).getTracks())
-        record.slots.add(`${identity} ${id}`);
+      // The track's ID would not do: a tile with a fallback stream keeps its merged track in every slot.
+      const tile = probe.tiles.find(
+        ({ memberId }) => probe.room.remoteParticipants.get(memberId)?.identity === identity,
+      );
+      if (tile && tile.slot >= 0) record.slots.add(`${identity} ${tile.slot}`);
     }
     requestAnimationFrame(sampleTiles);
   };
@@ -57,10 +62,16 @@ for (const [browserName, launchBrowser] of Object.entries({ Chromium: launchChro
           Promise.all(all.map((room, index) => room.localParticipant.setMicrophoneEnabled(index === speaker))),
         speakerIndex,
       );
-      await receiver.page.waitForFunction(
-        (identity) => probe.room.dominantSpeaker?.identity === identity,
-        {},
-        identities[speakerIndex],
+      await receiver.waitUntil(`${identities[speakerIndex]} speaks, and has the video slot of an audio slot`, () =>
+        receiver.page.evaluate(
+          (identity, slotCount) => {
+            const speaker = probe.room.dominantSpeaker;
+            const tile = probe.tiles.find(({ memberId }) => probe.room.remoteParticipants.get(memberId) === speaker);
+            return speaker?.identity === identity && tile && tile.slot >= 0 && tile.slot < slotCount;
+          },
+          identities[speakerIndex],
+          AUDIO_SLOT_COUNT,
+        ),
       );
       await waitForTiles();
     }
@@ -92,7 +103,11 @@ test('a member', async (context) => {
         async () => (await bao.getEvents('dataReceived')).length >= texts.length,
       );
       assert.deepEqual(await bao.getEvents('dataReceived'), texts);
-      assert.deepEqual(await ada.getEvents('reconnecting'), []);
+      for (const { name, detail, time } of await ada.page.evaluate(() => probe.events)) {
+        if (name !== 'reconnecting') continue;
+        const threshold = detail === 'signalling-lost' ? MAJOR_STALL : MINOR_STALL;
+        await assertCausedByStall(call.clients, threshold, `ada reconnected after ${detail}`, time);
+      }
     },
   );
 

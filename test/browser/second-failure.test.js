@@ -1,11 +1,10 @@
-import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { launchChromium, launchFirefox } from './harness/browsers.js';
 import { Call } from './harness/call.js';
 import { Cluster } from './harness/cluster.js';
 
-/** The new owner has appointed a further standby by then, and offers it to the clients only after 500 ms. */
+/** The earliest time of the second failure, which also waits for the first takeover. */
 const SECOND_FAILURE_DELAY_MS = 300;
 
 /**
@@ -20,17 +19,32 @@ async function checkSuccessiveFailures(context, standbyCount) {
   await call.addClient(await launchFirefox(context), 'firefox');
   await call.waitForMedia();
 
-  const owner = await cluster.waitUntilProtected(call.room, 2);
-  const standbys = (await cluster.waitForStandbys(call.room, 2)).slice(0, standbyCount);
-  cluster.failProcess(owner, 'SIGKILL');
-  await sleep(SECOND_FAILURE_DELAY_MS);
-  const [faultTime] = standbys.reverse().map((standby) => cluster.failProcess(standby, 'SIGKILL'));
-  for (const client of call.clients) {
-    const { audioMs, videoSlotMs } = await client.measureGaps(faultTime, call.getRemoteTiles(client));
-    const summary = `${client.identity}'s audio gap is ${audioMs} ms, video gap ${videoSlotMs} ms`;
-    context.diagnostic(summary);
-    assert.ok(audioMs <= 1000 && videoSlotMs <= 3000, summary);
-  }
+  await cluster.waitForStandbys(call.room, 2);
+  const owner = await call.waitUntilProtected();
+  await call.withholdNegotiation();
+  const firstFault = { name: 'first failure', time: cluster.failProcess(owner, 'SIGKILL'), epoch: owner.epoch };
+  await Promise.all([
+    sleep(SECOND_FAILURE_DELAY_MS),
+    ...call.clients.map((client) => call.waitForNewOwner(client, firstFault)),
+  ]);
+
+  // The first two are the former standbys. The clients have had no offer with the third.
+  const holders = await cluster.waitForHolders(call.room, 2);
+  const [time] = holders
+    .slice(0, standbyCount)
+    .reverse()
+    .map((holder) => cluster.failProcess(holder, 'SIGKILL'));
+  await Promise.all(
+    call.clients.map(async (client) => {
+      // This discards the offer that lists the third node, and admits that node's own.
+      if (standbyCount === 2) await client.releaseNegotiation(time);
+      await call.assertRecovery(context, client, {
+        name: 'second failure',
+        time,
+        epoch: holders[standbyCount - 1].epoch,
+      });
+    }),
+  );
   await call.waitForMedia();
   await call.assertUninterrupted();
 }

@@ -64,7 +64,7 @@ test('the sound of a screen is stereo, is no speaker, and outlasts a takeover', 
   await waitUntil('its capture ends', () =>
     presenter.page.evaluate(() => !probe.room.localParticipant.screenAudioTrack),
   );
-  for (const client of call.clients) assert.deepEqual([...client.pageErrors, ...(await client.getEvents('error'))], []);
+  for (const client of call.clients) await call.assertNoErrors(client);
 });
 
 // Without an audio device Firefox runs no AudioContext, so its channels cannot be measured.
@@ -81,7 +81,7 @@ test('Firefox and Chromium each hear a voice and the sound of a published screen
     await listener.waitForAudio(2);
     await presenter.page.evaluate(() => probe.room.localParticipant.setScreenShareEnabled(false));
   }
-  for (const client of call.clients) assert.deepEqual([...client.pageErrors, ...(await client.getEvents('error'))], []);
+  for (const client of call.clients) await call.assertNoErrors(client);
 });
 
 test("an application's track replaces the camera, and a dense display gets a larger layer", async (context) => {

@@ -2,7 +2,7 @@
 import assert from 'node:assert/strict';
 import { execFileSync } from 'node:child_process';
 import { test } from 'node:test';
-import { launchChromium } from './harness/browsers.js';
+import { launchChromium, openPage } from './harness/browsers.js';
 import { Call } from './harness/call.js';
 import { Cluster } from './harness/cluster.js';
 import { Link } from './harness/link.js';
@@ -33,7 +33,7 @@ test('the status page shows each figure right or unknown during faults', async (
   const link = await Link.start(context, cluster.mediaAddresses, { up: [[0, 150]] });
   await call.addClient(chromium, 'ada', { link });
   await joinWithoutMedia(context, cluster, call.room, 'bot');
-  const page = await chromium.newPage();
+  const page = await openPage(chromium);
   await page.setViewport({ width: 800, height: 300 });
   /** @param {string} token */
   const submitToken = async (token) => {
@@ -58,7 +58,7 @@ test('the status page shows each figure right or unknown during faults', async (
   await waitForText(page, '#findings', /The uplink, estimated at [1-3]?\d\d kbps, limits/);
 
   const owner = await cluster.waitUntilProtected(call.room, 1);
-  const [standby] = cluster.processes.filter((other) => other.role === 'sfu' && other !== owner);
+  const [standby] = cluster.processes.filter((other) => other.role === 'sfu' && other.pid !== owner.pid);
   cluster.failProcess(standby, 'SIGTERM');
   await waitForText(page, '#nodes', /down after a drain unknown/);
   await waitForText(page, '#summary', /1 of 2 Rooms 1 Members 2 Protected members 0% \(0 of 1\)/);
@@ -87,7 +87,7 @@ test('the status page counts no member as protected whom the standby cannot reac
   const deadLink = await Link.start(context, cluster.mediaAddresses, { loss: 1 });
   link.addresses = { ...deadLink.addresses, ...link.addresses };
   await call.addClient(chromium, 'ada', { link });
-  const page = await chromium.newPage();
+  const page = await openPage(chromium);
   await page.goto(`${cluster.gatewayUrls[0]}/admin/#token=${cluster.adminToken}`);
   await waitForText(page, '#rooms', /sfu-\d sfu-\d/);
   await waitForText(page, '#summary', /Protected members 0% \(0 of 1\)/);

@@ -1,6 +1,6 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { launchChromium } from './harness/browsers.js';
+import { launchChromium, openPage } from './harness/browsers.js';
 import { Call } from './harness/call.js';
 import { Cluster } from './harness/cluster.js';
 
@@ -13,7 +13,7 @@ test('the status page needs a token, and shows a call, its quality and its takeo
   await call.waitForMedia();
   await call.assertTakeover(context, 'SIGKILL');
 
-  const page = await chromium.newPage();
+  const page = await openPage(chromium);
   /** @param {string} selector @param {string} text */
   const waitForText = (selector, text) => page.waitForSelector(`${selector} ::-p-text("${text}")`, { visible: true });
   await page.goto(`${call.cluster.gatewayUrls[0]}/admin/`);

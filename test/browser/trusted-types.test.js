@@ -1,6 +1,6 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { launchFirefox } from './harness/browsers.js';
+import { launchFirefox, openPage } from './harness/browsers.js';
 import { Cluster } from './harness/cluster.js';
 
 /**
@@ -24,7 +24,7 @@ test("the keyframe gate's worker starts in a Firefox page that restricts Trusted
     "require-trusted-types-for 'script'; trusted-types steadycall; worker-src 'self'",
     "trusted-types 'none'; worker-src blob:",
   ]) {
-    const page = await firefox.newPage();
+    const page = await openPage(firefox);
     await page.goto(cluster.gatewayUrls[0]);
     assert.equal(await page.evaluate(addGatedReceiver, policy), true, policy);
   }

@@ -5,7 +5,7 @@ import { createServer, get } from 'node:http';
 import { connect } from 'node:net';
 import { pipeline } from 'node:stream';
 import { test } from 'node:test';
-import { launchChromium, launchFirefox } from './harness/browsers.js';
+import { launchChromium, launchFirefox, openPage } from './harness/browsers.js';
 import { Cluster } from './harness/cluster.js';
 
 test('the pages and the SDK load although every later request reaches a gateway of another release', async (context) => {
@@ -38,7 +38,7 @@ test('the pages and the SDK load although every later request reaches a gateway 
   for (const [browserName, launchBrowser] of Object.entries({ Chromium: launchChromium, Firefox: launchFirefox })) {
     const browser = await launchBrowser(context);
     await context.test(`in ${browserName}`, async () => {
-      const page = await browser.newPage();
+      const page = await openPage(browser);
       page.on('pageerror', (error) => failures.push(String(error)));
       const { hash } = new URL(await cluster.fetchMeetingLink('standup', browserName));
       requestIndex = 0;

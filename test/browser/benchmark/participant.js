@@ -2,7 +2,7 @@
 /** @import { Scope } from '../harness/process.js' */
 /** @import { Server } from './servers.js' */
 import { join } from 'node:path';
-import { FULL_CAMERA } from '../harness/browsers.js';
+import { FULL_CAMERA, openPage } from '../harness/browsers.js';
 import { Link } from '../harness/link.js';
 import { installProbe } from '../harness/probe.js';
 import { REPOSITORY_DIRECTORY } from '../harness/process.js';
@@ -26,7 +26,7 @@ function omitFallback() {
 export async function openParticipant(run, browser, identity, { cameraHeight, tileHeight }) {
   const { scope, server, seed, codec, omitsFallback } = run;
   const [profile, index] = identity.split('-');
-  const page = await (await browser.createBrowserContext()).newPage();
+  const page = await openPage(await browser.createBrowserContext());
   page.on('pageerror', (error) => console.log(`${identity}: ${error}`));
   page.on('console', (message) => message.type() === 'warn' && console.log(`${identity}: ${message.text()}`));
   await page.setViewport({ width: 1300, height: 760 });

@@ -1,9 +1,11 @@
+/** @import { Browser, BrowserContext } from 'puppeteer-core' */
 /** @import { Scope } from './process.js' */
 import { existsSync, mkdtempSync, rmSync } from 'node:fs';
 import { tmpdir } from 'node:os';
 import { delimiter, join } from 'node:path';
 import puppeteer from 'puppeteer-core';
 import { writeSpeechFile, writeVideoFile } from './capture-files.js';
+import { TIMEOUT_MS } from './process.js';
 
 /** Two simulcast layers at a low frame rate, so that a call fits 2 cores. */
 export const SMALL_CAMERA = { height: 360, frameRate: 10 };
@@ -35,6 +37,7 @@ export async function launchChromium(scope, camera = SMALL_CAMERA, extraFlags = 
   writeVideoFile(join(directory, 'camera.y4m'), camera);
   const browser = await puppeteer.launch({
     acceptInsecureCerts: true,
+    timeout: TIMEOUT_MS,
     executablePath: findExecutable('CHROMIUM_PATH', ['chromium', 'chromium-browser', 'google-chrome']),
     ignoreDefaultArgs: isThrottled && [
       '--disable-background-timer-throttling',
@@ -47,6 +50,8 @@ export async function launchChromium(scope, camera = SMALL_CAMERA, extraFlags = 
       `--use-file-for-fake-audio-capture=${join(directory, 'speech.wav')}`,
       `--use-file-for-fake-video-capture=${join(directory, 'camera.y4m')}`,
       '--disable-features=WebRtcHideLocalIpsWithMdns',
+      // Each window would preload its address bar's popups, which takes 1.5 s of CPU.
+      '--disable-features=WebUIOmniboxPopup,WebUIOmniboxAimPopup,WebUIOmniboxFullPopup,SpareRendererForSitePerProcess',
       '--disable-component-update',
       '--disable-gpu',
       '--ignore-certificate-errors',
@@ -62,6 +67,7 @@ export async function launchChromium(scope, camera = SMALL_CAMERA, extraFlags = 
 export async function launchFirefox(scope) {
   const browser = await puppeteer.launch({
     acceptInsecureCerts: true,
+    timeout: TIMEOUT_MS,
     browser: 'firefox',
     executablePath: findExecutable('FIREFOX_PATH', ['firefox-esr', 'firefox']),
     extraPrefsFirefox: {
@@ -73,8 +79,20 @@ export async function launchFirefox(scope) {
       'permissions.default.camera': 1,
       'permissions.default.microphone': 1,
       'media.peerconnection.ice.obfuscate_host_addresses': false,
+      // Saves the start of content processes that no test uses.
+      'dom.ipc.processPrelaunch.enabled': false,
     },
   });
   scope.after(() => browser.close());
   return browser;
+}
+
+/**
+ * Opens a blank page whose waits have the tests' timeout.
+ * @param {Browser | BrowserContext} browser
+ */
+export async function openPage(browser) {
+  const page = await browser.newPage();
+  page.setDefaultTimeout(TIMEOUT_MS);
+  return page;
 }

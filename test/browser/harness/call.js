@@ -2,9 +2,11 @@
 /** @import { Browser } from 'puppeteer-core' */
 /** @import { ClientOptions } from './client.js' */
 /** @import { Cluster } from './cluster.js' */
+/** @typedef {{name: string, time: number, epoch: number}} Fault `epoch` is that of the failed owner. */
 import assert from 'node:assert/strict';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { Client } from './client.js';
-import { waitUntil } from './process.js';
+import { assertCausedByStall, MAJOR_STALL, MINOR_STALL } from './stalls.js';
 
 /** Promise 3. */
 const MAX_AUDIO_GAP_MS = 1000;
@@ -16,6 +18,8 @@ const MAX_VIDEO_GAP_MS = 3000;
 const MIN_GAP_SHARE = 0.25;
 /** How late a busy page may send a request after the gap that caused it. */
 const PAGE_DELAY_MS = 1000;
+/** After this time a takeover counts as failed, and the client may negotiate. */
+const TAKEOVER_TIMEOUT_MS = 15_000;
 
 /**
  * Returns the longest interval between `startTime` and `endTime` that contains none of `times`.
@@ -79,44 +83,97 @@ export class Call {
    * @param {NodeJS.Signals} signal
    */
   async failOwner(signal) {
-    const owner = await this.cluster.waitUntilProtected(this.room, this.clients.length);
+    const owner = await this.waitUntilProtected();
     const faultTime = this.cluster.failProcess(owner, signal);
     return Promise.all(
       this.clients.map(async (client) => ({
         identity: client.identity,
-        ...(await client.measureGaps(faultTime, this.getRemoteTiles(client))),
+        ...(await client.measureGaps(faultTime, this.getRemoteTiles(client), owner.epoch)),
         requestCount: await client.page.evaluate(() => probe.rejoinTimes.length),
       })),
     );
   }
 
   /**
-   * Fails the owner, and asserts that every client moves to the standby within promise 3's limits.
-   * The fallback stream alone does not suffice.
+   * Fails the owner, and asserts that every client moves to a standby without a negotiation.
    * @param {TestContext} context
    * @param {NodeJS.Signals} signal
    */
   async assertTakeover(context, signal) {
-    for (const { identity, audioMs, videoMs, videoSlotMs, requestCount } of await this.failOwner(signal)) {
-      const summary = `${signal}: ${identity}'s audio gap is ${audioMs} ms, video gap ${videoMs} ms (${videoSlotMs} ms in the video slot), after ${requestCount} rejoin requests`;
-      context.diagnostic(summary);
-      assert.ok(audioMs <= MAX_AUDIO_GAP_MS && videoSlotMs <= MAX_VIDEO_GAP_MS, summary);
-    }
+    const owner = await this.waitUntilProtected();
+    await this.withholdNegotiation();
+    const fault = { name: signal, time: this.cluster.failProcess(owner, signal), epoch: owner.epoch };
+    await Promise.all(this.clients.map((client) => this.assertRecovery(context, client, fault)));
     await this.waitForMedia();
     await this.assertUninterrupted();
+  }
+
+  /** Waits until every client is protected, and returns the owner. */
+  waitUntilProtected() {
+    return this.cluster.waitUntilProtected(this.room, this.clients.length);
+  }
+
+  withholdNegotiation() {
+    return Promise.all(this.clients.map((client) => client.withholdNegotiation()));
+  }
+
+  /**
+   * Asserts that `client` plays the media of a new owner while its negotiation is withheld, and returns its gaps.
+   * @param {Client} client
+   * @param {Fault} fault
+   */
+  async waitForNewOwner(client, { name, time, epoch }) {
+    const gaps = client.measureGaps(time, this.getRemoteTiles(client), epoch);
+    if (await Promise.race([gaps, sleep(TAKEOVER_TIMEOUT_MS, false, { ref: false })])) return gaps;
+    gaps.catch(() => {}); // The assertion may end the test first.
+    const message = `${name}: no takeover has restored the media; ${await client.describeState()}`;
+    await assertCausedByStall(this.clients, MAJOR_STALL, message, time, time + MAX_VIDEO_GAP_MS);
+    await client.releaseNegotiation();
+    return gaps;
+  }
+
+  /**
+   * Is `waitForNewOwner`, and also releases the negotiation and asserts promise 3's limits.
+   * The fallback stream alone does not suffice.
+   * @param {TestContext} context
+   * @param {Client} client
+   * @param {Fault} fault
+   */
+  async assertRecovery(context, client, fault) {
+    const { name: faultName, time: faultTime } = fault;
+    const { audioMs, videoMs, videoSlotMs } = await this.waitForNewOwner(client, fault);
+    await client.releaseNegotiation();
+    const requestCount = await client.page.evaluate(() => probe.rejoinTimes.length);
+    const summary = `${faultName}: ${client.identity}'s audio gap is ${audioMs} ms, video gap ${videoMs} ms (${videoSlotMs} ms in the video slot), after ${requestCount} rejoin requests`;
+    context.diagnostic(summary);
+    if (audioMs > MAX_AUDIO_GAP_MS) await this.assertDelayedByStall(summary, faultTime, faultTime + MAX_AUDIO_GAP_MS);
+    if (videoSlotMs > MAX_VIDEO_GAP_MS)
+      await this.assertDelayedByStall(summary, faultTime, faultTime + MAX_VIDEO_GAP_MS);
+  }
+
+  /**
+   * Fails with `message` unless the host has stalled in an interval or shortly before it.
+   * @param {string} message
+   * @param {number} startTime
+   * @param {number} [endTime]
+   */
+  assertDelayedByStall(message, startTime, endTime) {
+    return assertCausedByStall(this.clients, MINOR_STALL, message, startTime, endTime);
   }
 
   /**
    * Fails the owner of one client's section, in a room that has a section for each client. Asserts promise 3's limits
    * for that client, and for the others' pictures of it.
+   * @param {TestContext} context
    * @param {NodeJS.Signals} signal
    * @param {number} index
    */
-  async assertSectionTakeover(signal, index) {
+  async assertSectionTakeover(context, signal, index) {
     const owners = await this.cluster.waitForSections(this.room, this.clients.length);
-    const [moved, faultTime] = [this.clients[index], this.cluster.failProcess(owners[index], signal)];
-    const gaps = await moved.measureGaps(faultTime, this.getRemoteTiles(moved));
-    assert.ok(gaps.audioMs <= MAX_AUDIO_GAP_MS && gaps.videoSlotMs <= MAX_VIDEO_GAP_MS, JSON.stringify(gaps));
+    const moved = this.clients[index];
+    await moved.withholdNegotiation();
+    const faultTime = this.cluster.failProcess(owners[index], signal);
+    await this.assertRecovery(context, moved, { name: signal, time: faultTime, epoch: owners[index].epoch });
     await this.assertOthersShow(moved, faultTime);
     await this.waitForMedia();
     await this.assertUninterrupted();
@@ -130,17 +187,18 @@ export class Call {
   async assertOthersShow(moved, faultTime) {
     const endTime = faultTime + MAX_VIDEO_GAP_MS + PAGE_DELAY_MS;
     for (const other of this.clients.filter((client) => client !== moved)) {
-      const frameTimes = await waitUntil(`${other.identity} shows ${moved.identity}`, async () => {
+      const frameTimes = await other.waitUntil(`${other.identity} shows ${moved.identity}`, async () => {
         const frames = await other.page.evaluate((tile) => probe.frames[tile], `${moved.identity}/camera`);
         return frames.some(({ time }) => time > endTime) ? frames.map(({ time }) => time) : undefined;
       });
       const videoMs = findLongestGap(frameTimes, faultTime, endTime);
-      assert.ok(videoMs <= MAX_VIDEO_GAP_MS, `${other.identity}'s video gap is ${videoMs} ms`);
+      if (videoMs > MAX_VIDEO_GAP_MS)
+        await this.assertDelayedByStall(`${other.identity}'s video gap is ${videoMs} ms`, faultTime, endTime);
     }
   }
 
   /**
-   * Asserts that each rejoin of `client`, even an ICE restart, followed a gap in what the page played.
+   * Asserts that each rejoin of `client`, even an ICE restart, followed a gap in what the page played, or a stall.
    * @param {Client} client
    */
   async assertNoNeedlessRejoin(client) {
@@ -163,26 +221,40 @@ export class Call {
         0,
         ...tileTimes.map((times) => findLongestGap(times, requestTime - MAX_VIDEO_GAP_MS - PAGE_DELAY_MS, requestTime)),
       );
-      assert.ok(
-        audioMs >= MIN_GAP_SHARE * MAX_AUDIO_GAP_MS || videoMs >= MIN_GAP_SHARE * MAX_VIDEO_GAP_MS,
-        `${client.identity} rejoined after an audio gap of only ${audioMs} ms and a video gap of only ${videoMs} ms`,
-      );
+      if (audioMs >= MIN_GAP_SHARE * MAX_AUDIO_GAP_MS || videoMs >= MIN_GAP_SHARE * MAX_VIDEO_GAP_MS) continue;
+      const message = `${client.identity} rejoined after an audio gap of only ${audioMs} ms and a video gap of only ${videoMs} ms`;
+      await this.assertDelayedByStall(message, requestTime - MAX_VIDEO_GAP_MS, requestTime);
     }
   }
 
-  /** Asserts that every client is connected, on its first peer connection, and has had no error or needless rejoin. */
+  /**
+   * Asserts that every client is connected, and has had no error. Only a stall may have caused a needless rejoin, and
+   * only a major one a second peer connection.
+   */
   async assertUninterrupted() {
     for (const client of this.clients) {
       const isConnected = () => client.page.evaluate(() => probe.room.state === 'connected');
-      await waitUntil(`${client.identity} is connected`, isConnected);
-      assert.deepEqual(
-        [...client.pageErrors, ...(await client.getEvents('error'))],
-        [],
-        `errors of ${client.identity}`,
-      );
-      const connectionCount = await client.page.evaluate(() => probe.connections.length);
-      assert.equal(connectionCount, 1, `${client.identity} rejoined: ${await client.getEvents('reconnecting')}`);
+      await client.waitUntil(`${client.identity} is connected`, isConnected);
+      await this.assertNoErrors(client);
+      for (const time of await client.page.evaluate(() => probe.connectionTimes.slice(1))) {
+        const message = `${client.identity} replaced its peer connection; ${await client.describeState()}`;
+        await assertCausedByStall(this.clients, MAJOR_STALL, message, time);
+      }
       await this.assertNoNeedlessRejoin(client);
+    }
+  }
+
+  /**
+   * Asserts that `client` has had no error, except that a major stall has kept its session from connecting in time.
+   * @param {Client} client
+   */
+  async assertNoErrors(client) {
+    assert.deepEqual(client.pageErrors, [], `exceptions of ${client.identity}`);
+    for (const { name, detail, time } of await client.page.evaluate(() => probe.events)) {
+      if (name !== 'error') continue;
+      const message = `${client.identity} had the error "${detail}"`;
+      assert.match(detail, /no media session has connected/, message);
+      await assertCausedByStall(this.clients, MAJOR_STALL, message, time);
     }
   }
 }

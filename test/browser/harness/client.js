@@ -1,8 +1,9 @@
 /** @import { Browser, Page } from 'puppeteer-core' */
 /** @import { Link } from './link.js' */
-import { SMALL_CAMERA } from './browsers.js';
-import { installProbe, recordPlayback, recordRoomEvents } from './probe.js';
+import { openPage, SMALL_CAMERA } from './browsers.js';
+import { installProbe, recordPlayback, recordRoomEvents, recordStalls } from './probe.js';
 import { waitUntil } from './process.js';
+import { STALL_METER } from './stalls.js';
 
 /**
  * @typedef {object} ClientOptions
@@ -48,7 +49,7 @@ export class Client {
       viewport = { width: 1024, height: 700 },
       sources = ['microphone', 'camera'],
     } = options;
-    const page = await (await browser.createBrowserContext()).newPage();
+    const page = await openPage(await browser.createBrowserContext());
     const client = new Client(identity, page, sources);
     await page.setViewport(viewport);
     await page.evaluateOnNewDocument(installProbe, {
@@ -68,6 +69,7 @@ export class Client {
   async waitForPreview() {
     await this.page.evaluate(recordRoomEvents);
     await this.page.evaluate(recordPlayback);
+    await this.page.evaluate(recordStalls, STALL_METER);
     for (const source of this.#sources)
       await this.page.waitForSelector(`#prejoin [data-source=${source}][aria-pressed=true][aria-busy=false]`);
   }
@@ -78,6 +80,48 @@ export class Client {
     await this.page.click('#join-button');
     await this.page.waitForSelector('#call:not([hidden])');
     return this;
+  }
+
+  /**
+   * Is `waitUntil`, with the page's recent history in its error.
+   * @template T
+   * @param {string} description
+   * @param {() => T | Promise<T>} getValue
+   */
+  waitUntil(description, getValue) {
+    return waitUntil(description, getValue).catch(async (cause) => {
+      throw new Error(`${cause.message}; ${await this.describeState().catch(String)}`, { cause });
+    });
+  }
+
+  /** Returns the page's latest connection events, tiles and frames, with their ages in milliseconds. */
+  async describeState() {
+    const state = await this.page.evaluate(() => ({
+      connections: probe.connections.map(({ connectionState }) => connectionState),
+      events: probe.events
+        .filter(({ name }) => /^(reconnect|disconnected|error|takeover)/.test(name))
+        .slice(-8)
+        .map(({ time, name, detail }) => `${name} ${detail} ${Date.now() - time}`),
+      tiles: probe.tiles,
+      frames: Object.entries(probe.frames).map(([tile, frames]) =>
+        frames.slice(-1).map(({ time, height }) => `${tile} ${height}p ${Date.now() - time}`),
+      ),
+    }));
+    return `state of ${this.identity}: ${JSON.stringify(state)}`;
+  }
+
+  /** Holds the offers to the page and its rejoin requests, so that only a takeover can restore its media. */
+  withholdNegotiation() {
+    return this.page.evaluate(() => void (probe.withheldNegotiation = []));
+  }
+
+  /** Delivers what `withholdNegotiation` has held since `startTime`, and discards the rest. */
+  releaseNegotiation(startTime = 0) {
+    return this.page.evaluate((start) => {
+      const messages = probe.withheldNegotiation ?? [];
+      probe.withheldNegotiation = undefined;
+      for (const { time, action } of messages) if (time >= start) action();
+    }, startTime);
   }
 
   /**
@@ -122,7 +166,7 @@ export class Client {
    */
   async waitForVideo(tile, isExpectedHeight = () => true) {
     const startTime = Date.now();
-    await waitUntil(`${this.identity} plays ${tile} with ${isExpectedHeight}`, async () => {
+    await this.waitUntil(`${this.identity} plays ${tile} with ${isExpectedHeight}`, async () => {
       const frames = (await this.getFrames(tile, startTime)).slice(-10);
       return frames.length === 10 && frames.every(({ height }) => isExpectedHeight(height));
     });
@@ -137,7 +181,7 @@ export class Client {
     /** @param {Record<string, any> | undefined} stream */
     const countDecodedSamples = (stream) => (stream?.totalSamplesReceived ?? 0) - (stream?.concealedSamples ?? 0);
     const initialStreams = await getStreams();
-    await waitUntil(`${this.identity} hears ${streamCount} streams`, async () => {
+    await this.waitUntil(`${this.identity} hears ${streamCount} streams`, async () => {
       const audibleStreams = (await getStreams()).filter((stream) => {
         const initial = initialStreams.find(({ ssrc }) => ssrc === stream.ssrc);
         return countDecodedSamples(stream) - countDecodedSamples(initial) > 24_000 && stream.audioLevel > 0.01;
@@ -152,15 +196,17 @@ export class Client {
    * `videoSlotMs` ignores the fallback stream.
    * @param {number} faultTime
    * @param {string[]} tiles
+   * @param {number} [failedEpoch] By default, the latest that has played before `faultTime`.
    */
-  measureGaps(faultTime, tiles) {
-    return waitUntil(`${this.identity} plays media of the new owner`, () =>
+  measureGaps(faultTime, tiles, failedEpoch) {
+    return this.waitUntil(`${this.identity} plays media of the new owner`, () =>
       this.page.evaluate(
-        (start, keys) => {
+        (start, keys, epoch) => {
           // The inverse of profile.Epoch's SSRC functions.
           const getEpoch = (/** @type {number} */ ssrc) => Math.floor((ssrc - 2 ** 28) / 128);
           const audio = Object.entries(probe.firstAudioTimes).map(([ssrc, time]) => ({ ssrc: Number(ssrc), time }));
-          const oldEpoch = Math.max(...audio.filter(({ time }) => time < start).map(({ ssrc }) => getEpoch(ssrc)));
+          const oldEpoch =
+            epoch ?? Math.max(...audio.filter(({ time }) => time < start).map(({ ssrc }) => getEpoch(ssrc)));
           const getGap = (/** @type {{ssrc: number, time: number}[]} */ samples) =>
             Math.min(...samples.filter(({ ssrc }) => getEpoch(ssrc) > oldEpoch).map(({ time }) => time - start));
           const tiles = keys.map((key) => probe.frames[key] ?? []);
@@ -177,6 +223,7 @@ export class Client {
         },
         faultTime,
         tiles,
+        failedEpoch,
       ),
     );
   }

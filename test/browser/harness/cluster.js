@@ -1,8 +1,11 @@
 /** @import { Scope } from './process.js' */
+import { readFileSync } from 'node:fs';
 import { buildCommand, startProcess, waitUntil } from './process.js';
 
-/** @typedef {{name: string, role: string, region?: string, pid: number, address: string, statusUrl: string, url?: string, mediaAddress?: string}} ClusterProcess */
-/** @typedef {{Name: string, Section?: number, Epoch: number, ProtectedCount: number}} RoomStatus */
+/** @typedef {{name: string, role: string, region?: string, pid: number, address: string, statusUrl: string, logFile: string, url?: string, mediaAddress?: string}} ClusterProcess */
+/** @typedef {{Name: string, Section?: number, Epoch: number, ParticipantCount: number, MediaCount: number, ProtectedCount: number}} RoomStatus */
+
+const LOG_LINE_COUNT = 6;
 
 /** A `steadycall dev` cluster of real processes. */
 export class Cluster {
@@ -61,9 +64,10 @@ export class Cluster {
    * @param {number} memberCount
    */
   waitUntilProtected(room, memberCount) {
-    return waitUntil(`${memberCount} members of room ${room} are protected`, async () => {
+    return this.#waitUntil(`${memberCount} members of room ${room} are protected`, async () => {
       for (const node of this.processes.filter(({ role }) => role === 'sfu')) {
-        if ((await this.#fetchRoom(node, room))?.ProtectedCount === memberCount) return node;
+        const status = await this.#fetchRoom(node, room);
+        if (status?.ProtectedCount === memberCount) return { ...node, epoch: status.Epoch };
       }
       return undefined;
     });
@@ -75,11 +79,12 @@ export class Cluster {
    * @param {number} sectionCount
    */
   waitForSections(room, sectionCount) {
-    return waitUntil(`${sectionCount} sections of room ${room} are protected`, async () => {
+    return this.#waitUntil(`${sectionCount} sections of room ${room} are protected`, async () => {
       const owners = [];
       for (let section = 0; section < sectionCount; section++) {
         for (const node of this.processes.filter(({ role }) => role === 'sfu')) {
-          if ((await this.#fetchRoom(node, room, 'OwnedRooms', section))?.ProtectedCount) owners.push(node);
+          const status = await this.#fetchRoom(node, room, 'OwnedRooms', section);
+          if (status?.ProtectedCount) owners.push({ ...node, epoch: status.Epoch });
         }
       }
       return owners.length === sectionCount ? owners : undefined;
@@ -92,7 +97,7 @@ export class Cluster {
    * @param {number} memberCount
    */
   waitForStandbys(room, memberCount, section = 0) {
-    return waitUntil(`two standbys reach ${memberCount} members of room ${room}`, async () => {
+    return this.#waitUntil(`two standbys reach ${memberCount} members of room ${room}`, async () => {
       const standbys = [];
       for (const node of this.processes.filter(({ role }) => role === 'sfu')) {
         const status = await this.#fetchRoom(node, room, 'StandbyRooms', section);
@@ -103,14 +108,68 @@ export class Cluster {
   }
 
   /**
+   * Waits until a room has an owner, and two standbys with the replica of `memberCount` or more members, whether or not they
+   * reach those. Returns them in the order of their epochs.
+   * @param {string} room
+   * @param {number} memberCount
+   */
+  waitForHolders(room, memberCount) {
+    return this.#waitUntil(`three nodes hold room ${room}`, async () => {
+      const holders = [];
+      for (const node of this.processes.filter(({ role }) => role === 'sfu')) {
+        const owned = await this.#fetchRoom(node, room);
+        const status = owned ?? (await this.#fetchRoom(node, room, 'StandbyRooms'));
+        if (status && status.ParticipantCount >= memberCount)
+          holders.push({ ...node, epoch: status.Epoch, isOwner: !!owned });
+      }
+      holders.sort((a, b) => a.epoch - b.epoch);
+      return holders.map(({ isOwner }) => isOwner).join() === 'true,false,false' ? holders : undefined;
+    });
+  }
+
+  /**
+   * Returns the number of a room's members with media in the section with index `section`.
+   * @param {string} room
+   * @param {number} section
+   */
+  async countSectionMembers(room, section) {
+    const nodes = this.processes.filter(({ role }) => role === 'sfu');
+    const statuses = await Promise.all(nodes.map((node) => this.#fetchRoom(node, room, 'OwnedRooms', section)));
+    return Math.max(...statuses.map((status) => status?.MediaCount ?? 0));
+  }
+
+  /**
+   * Is `waitUntil`, with the nodes' rooms and latest log lines in its error.
+   * @template T
+   * @param {string} description
+   * @param {() => Promise<T>} getValue
+   */
+  #waitUntil(description, getValue) {
+    return waitUntil(description, getValue).catch(async (cause) => {
+      const lines = [cause.message];
+      for (const node of this.processes.filter(({ role }) => role === 'sfu')) {
+        const { OwnedRooms, StandbyRooms } = await this.#fetchStatus(node).catch(() => ({}));
+        lines.push(`${node.name}: ${JSON.stringify({ OwnedRooms, StandbyRooms })}`);
+        lines.push(...readFileSync(node.logFile, 'utf8').trim().split('\n').slice(-LOG_LINE_COUNT));
+      }
+      throw new Error(lines.join('\n'), { cause });
+    });
+  }
+
+  /** @param {ClusterProcess} node */
+  async #fetchStatus(node) {
+    const response = await fetch(node.statusUrl, { headers: { Authorization: `Bearer ${this.adminToken}` } });
+    return (await response.json()).SFU;
+  }
+
+  /**
    * @param {ClusterProcess} node
    * @param {string} room
    * @param {'OwnedRooms' | 'StandbyRooms'} list
    */
   async #fetchRoom(node, room, list = 'OwnedRooms', section = 0) {
-    const response = await fetch(node.statusUrl, { headers: { Authorization: `Bearer ${this.adminToken}` } });
     /** @type {RoomStatus[]} */
-    const rooms = (await response.json()).SFU[list] ?? [];
+    const rooms = (await this.#fetchStatus(node))[list] ?? [];
     return rooms.find(({ Name, Section = 0 }) => Name === room && Section === section);
   }
 
@@ -136,7 +195,7 @@ export class Cluster {
    * @param {NodeJS.Signals} signal
    */
   failProcess(target, signal) {
-    this.processes = this.processes.filter((other) => other !== target);
+    this.processes = this.processes.filter(({ pid }) => pid !== target.pid);
     const time = Date.now();
     process.kill(target.pid, signal);
     return time;

@@ -12,6 +12,10 @@
  * @property {RTCPeerConnection[]} connections
  * @property {WebSocket[]} sockets
  * @property {number[]} rejoinTimes When each rejoin request was sent.
+ * @property {Worker} [watchdogWorker] The latest worker that the SDK has given a timer.
+ * @property {{time: number, action: () => void}[]} [withheldNegotiation] While it is defined, it collects the offers and rejoin requests.
+ * @property {number[]} connectionTimes When each peer connection was created.
+ * @property {import('./stalls.js').Stall[]} stalls The late timers of the page, while it was visible.
  * @property {number[]} audioTimes When the playout of any audio slot was seen to advance.
  * @property {{memberId: number, source: string, slot: number, fallbackSlot?: number}[]} tiles The latest Slots message.
  * @property {any} room The meeting page's Room.
@@ -34,6 +38,8 @@ export function installProbe({ camera, addresses, signallingDelayMs }) {
   window.probe = /** @type {Probe} */ (
     /** @type {unknown} */ ({
       connections: [],
+      connectionTimes: [],
+      stalls: [],
       sockets: [],
       rejoinTimes: [],
       tiles: [],
@@ -48,8 +54,15 @@ export function installProbe({ camera, addresses, signallingDelayMs }) {
     constructor(configuration) {
       super(configuration);
       probe.connections.push(this);
+      probe.connectionTimes.push(Date.now());
     }
   };
+  Worker.prototype.postMessage = new Proxy(Worker.prototype.postMessage, {
+    apply(target, worker, values) {
+      if (values[0]?.timerId) probe.watchdogWorker = worker;
+      return Reflect.apply(target, worker, values);
+    },
+  });
 
   /** @param {string} text */
   const rewriteAddresses = (text) =>
@@ -60,6 +73,11 @@ export function installProbe({ camera, addresses, signallingDelayMs }) {
       );
   /** @param {() => void} action */
   const runAfterDelay = (action) => (signallingDelayMs ? setTimeout(action, signallingDelayMs) : action());
+  /** @type {(isNegotiation: boolean, action: () => void) => unknown} */
+  const runUnlessWithheld = (isNegotiation, action) =>
+    isNegotiation && probe.withheldNegotiation
+      ? probe.withheldNegotiation.push({ time: Date.now(), action })
+      : action();
   window.WebSocket = class extends WebSocket {
     /** @param {string | URL} url */
     constructor(url) {
@@ -69,10 +87,11 @@ export function installProbe({ camera, addresses, signallingDelayMs }) {
         if (!event.isTrusted) return;
         event.stopImmediatePropagation();
         const data = typeof event.data === 'string' ? rewriteAddresses(event.data) : event.data;
-        runAfterDelay(() => {
+        const deliverMessage = () => {
           if (String(data).startsWith('{"slots"')) probe.tiles = JSON.parse(data).slots.tiles ?? [];
           this.dispatchEvent(new MessageEvent('message', { data }));
-        });
+        };
+        runAfterDelay(() => runUnlessWithheld(String(data).startsWith('{"offer"'), deliverMessage));
       });
     }
 
@@ -81,8 +100,9 @@ export function installProbe({ camera, addresses, signallingDelayMs }) {
      * @param {string} data
      */
     send(data) {
-      if (data.startsWith('{"rejoin"')) probe.rejoinTimes.push(Date.now());
-      runAfterDelay(() => super.send(data));
+      const isRejoin = data.startsWith('{"rejoin"');
+      if (isRejoin) probe.rejoinTimes.push(Date.now());
+      runAfterDelay(() => runUnlessWithheld(isRejoin, () => super.send(data)));
     }
   };
 
@@ -112,6 +132,20 @@ export async function recordRoomEvents() {
     probe.events.push({ time: Date.now(), name, detail: detail.join(' ') });
     emit(name, ...values);
   };
+}
+
+/**
+ * Records the stalls of the page's main thread.
+ * @param {{intervalMs: number, minLatenessMs: number}} settings
+ */
+export function recordStalls({ intervalMs, minLatenessMs }) {
+  let previousTime = Date.now();
+  setInterval(() => {
+    const time = Date.now();
+    const durationMs = time - previousTime - intervalMs;
+    if (durationMs >= minLatenessMs) probe.stalls.push({ time, durationMs });
+    previousTime = document.hidden ? Infinity : time; // A hidden tab's timers are throttled.
+  }, intervalMs);
 }
 
 /** Records every frame that a remote tile presents, and the first playout of each audio SSRC. */

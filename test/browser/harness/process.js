@@ -1,10 +1,22 @@
 import { execFileSync, spawn } from 'node:child_process';
 import { once } from 'node:events';
+import { existsSync, statfsSync } from 'node:fs';
 import { join } from 'node:path';
 import { createInterface } from 'node:readline';
 import { setTimeout as sleep } from 'node:timers/promises';
 
 export const REPOSITORY_DIRECTORY = join(import.meta.dirname, '../../..');
+/** Ends a wait that would never end. It checks no speed: Firefox can take 30 s to start on a starved host. */
+export const TIMEOUT_MS = 120_000;
+
+const MEMORY_DIRECTORY = '/dev/shm';
+const MIN_FREE_BYTES = 4 * 2 ** 30;
+
+// The stores' fsync calls, the browsers' profiles and Chromium's shared memory would otherwise wait for a busy disk.
+if (!process.env.TMPDIR && existsSync(MEMORY_DIRECTORY)) {
+  const { bavail, bsize } = statfsSync(MEMORY_DIRECTORY);
+  if (bavail * bsize >= MIN_FREE_BYTES) process.env.TMPDIR = MEMORY_DIRECTORY;
+}
 
 /**
  * Owns processes and files, and releases them at its end. A test's context is one.
@@ -59,7 +71,7 @@ export function startProcess(scope, executable, parameters) {
  * @param {() => T | Promise<T>} getValue
  * @returns {Promise<NonNullable<T>>}
  */
-export async function waitUntil(description, getValue, timeoutMs = 30_000) {
+export async function waitUntil(description, getValue, timeoutMs = TIMEOUT_MS) {
   const deadline = Date.now() + timeoutMs;
   for (;;) {
     const value = await getValue();
