@@ -27,7 +27,7 @@ async function waitForText(page, selector, pattern) {
 }
 
 test('the status page shows each figure right or unknown during faults', async (context) => {
-  const cluster = await Cluster.start(context, '--sfus', '2');
+  const cluster = await Cluster.start(context, '--sfus', '2', '--stores', '3');
   const call = new Call(cluster);
   const chromium = await launchChromium(context);
   const link = await Link.start(context, cluster.mediaAddresses, { up: [[0, 150]] });

@@ -4,7 +4,7 @@ import { Client } from './harness/client.js';
 import { Cluster } from './harness/cluster.js';
 
 test('the meeting page says that a camera waits for the store', async (context) => {
-  const [cluster, chromium] = await Promise.all([Cluster.start(context), launchChromium(context)]);
+  const [cluster, chromium] = await Promise.all([Cluster.start(context, '--stores', '3'), launchChromium(context)]);
   const clients = [];
   for (const identity of ['ada', 'bob']) {
     const client = await Client.open(chromium, identity, await cluster.fetchMeetingLink('standup', identity), {

@@ -21,6 +21,7 @@ export class Cluster {
   processes = [];
 
   /**
+   * The store has one member unless `flags` has --stores or --regions: three use 0.4 cores while they are idle.
    * @param {Scope} scope
    * @param {string[]} flags
    */
@@ -28,6 +29,7 @@ export class Cluster {
     const description = await startProcess(scope, buildCommand('cmd/steadycall'), [
       'dev',
       '--json',
+      ...(flags.includes('--regions') ? [] : ['--stores', '1']),
       ...flags,
     ]).readJson();
     return /** @type {Cluster} */ (Object.assign(new Cluster(), description));

@@ -13,7 +13,8 @@ const MEMORY_DIRECTORY = '/dev/shm';
 const MIN_FREE_BYTES = 4 * 2 ** 30;
 
 // The stores' fsync calls, the browsers' profiles and Chromium's shared memory would otherwise wait for a busy disk.
-if (!process.env.TMPDIR && existsSync(MEMORY_DIRECTORY)) {
+// The benchmarks, which `node --test` does not run, keep the disk.
+if (process.env.NODE_TEST_CONTEXT && !process.env.TMPDIR && existsSync(MEMORY_DIRECTORY)) {
   const { bavail, bsize } = statfsSync(MEMORY_DIRECTORY);
   if (bavail * bsize >= MIN_FREE_BYTES) process.env.TMPDIR = MEMORY_DIRECTORY;
 }
