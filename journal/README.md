@@ -44,6 +44,7 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [Deciding that an owner has failed](takeover-detection.md)
 - [A busy node must not look hung](interim-replies.md)
 - [A lost region, or one that is cut off](region-detection.md)
+- [Clients report the loss of a region](silence-reports.md)
 - [Two standbys for each room](second-standby.md)
 - [The client's watchdog](watchdog.md) \*
 - [Rejoin by watermark](watermarks.md) \*
@@ -103,6 +104,7 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [Assigning sessions to workers](room-partitions.md)
 - [Placement by region](regions.md)
 - [A section in each region](regional-sections.md)
+- [What distance adds to the stall](stall-across-regions.md)
 - [An audience that other clients only count](audience.md)
 - [Rooms that span nodes: the control side](sections.md)
 - [The relay between sections](relay.md)
@@ -120,6 +122,7 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 
 - [Host commands, removals, and updates without the store](host-rights.md) \*
 - [Lock, rights, blocks, hands, attributes and the waiting room](moderation.md)
+- [Recording](recording.md)
 - [A record of each call](call-records.md)
 - [The sound of a screen, and the return after a sleep](screen-audio.md)
 - [A quality record for each call](quality-records.md) \*
@@ -133,6 +136,8 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [Measuring a tile that has two streams](guard-metrics.md)
 - [Searching fault schedules](fault-search.md) \*
 - [The control plane's invariants in the fault search](invariants-in-the-search.md)
+- [Go tests on a slow host](slow-hosts.md)
+- [Browser tests on a slow host](browser-tests-on-slow-hosts.md)
 - [The load generator](load-generator.md)
 - [Partitions between local processes, without root](local-partitions.md)
 - [A synthetic client that is no kinder than Chromium](synthetic-sender.md)
