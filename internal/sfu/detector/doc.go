@@ -8,7 +8,7 @@
 // A zone that is cut off has witnesses of its own. So a standby takes a room from another zone only if a node of a third
 // zone or the store answers, or if a gateway reports that the clients have lost their media. With two zones, it suffices
 // that no gateway fell silent with the owner. A node takes a room from another region only if a node there has lost the
-// owner too, if the room spans nodes, or on that report of a gateway.
+// owner too, if the room spans nodes, or if its clients report their silence, to a gateway or to the standby.
 //
 // A media fault needs the evidence of two identities, so that one client's or one venue's link gives none.
 package detector
