@@ -179,5 +179,11 @@ func TestCrashedRecorderIsReplacedOrTimesOut(t *testing.T) {
 		crash((*recorders)[0])
 		m.WaitUntil(10*time.Second, "a second recorder has joined", func() bool { return len(*recorders) == 2 && (*recorders)[1].IsConfirmed() })
 		m.checkRecording(true)
+
+		// A machine that loses power closes no connection.
+		m.Loop.RunFor(time.Second)
+		(*recorders)[1].IsOffline = true
+		m.WaitUntil(25*time.Second, "a third recorder has joined", func() bool { return len(*recorders) == 3 && (*recorders)[2].IsConfirmed() })
+		m.checkRecording(true)
 	})
 }
