@@ -68,6 +68,8 @@ type AccessClaims struct {
 	Rights Rights `json:"rights"`
 	// IsAudience keeps the member out of the other clients' rosters, until a promotion gives it the publish or host right.
 	IsAudience bool `json:"audienceMember,omitempty"`
+	// MustWait makes the member wait for a host's admission, also in a room that is empty or has no waiting room.
+	MustWait bool `json:"mustWait,omitempty"`
 	// IsRecorder must accompany RecorderIdentity, so that a user who chooses an identity cannot become the recorder.
 	IsRecorder bool `json:"steadycall:recorder,omitempty"`
 	// SizeHint is the expected number of members, or 0 if it is unknown.

@@ -37,12 +37,13 @@ func newTokenCommand() *cobra.Command {
 	flags.StringVar(&options.claims.Name, "name", "", "Display name. Default: the holder chooses one.")
 	flags.StringSliceVar(&options.rights, "rights", []string{"publish", "subscribe", "data"}, "What the holder may do: any of publish, subscribe, data and host.")
 	flags.BoolVar(&options.claims.IsAudience, "audience", false, "Make the holder part of the audience, which other clients only count. The default rights then lack publish.")
+	flags.BoolVar(&options.claims.MustWait, "must-wait", false, "Make the holder wait until a host admits it, also before the first host has joined.")
 	flags.IntVar(&options.claims.SizeHint, "size-hint", 0, "Expected number of members, which guides the room's placement.")
 	flags.StringVar(&options.claims.Region, "region", "", "Region that the holder is nearest to. Default: that of the gateway.")
 	flags.DurationVar(&options.lifetime, "ttl", time.Hour, "How long the token is valid. A call outlives its token.")
 	flags.StringSliceVar(&options.gatewayURLs, "url", nil, "Print a meeting link to these gateways instead of the bare token.")
 	flags.BoolVar(&options.isAdmin, "admin", false, "Mint a token for the server API and the status page.")
-	for _, accessFlag := range []string{"room", "name", "rights", "audience", "size-hint", "region", "url"} {
+	for _, accessFlag := range []string{"room", "name", "rights", "audience", "must-wait", "size-hint", "region", "url"} {
 		command.MarkFlagsMutuallyExclusive("admin", accessFlag)
 	}
 	source := addConfigFlags(command, "secrets.token_key_files")

@@ -99,7 +99,7 @@ func (c *Connection) handleCancellation(leave *protocol.Leave) *protocol.Error {
 
 func newRecord(join *protocol.Join, claims protocol.AccessClaims, period protocol.TokenPeriod) roster.Record {
 	record := roster.Record{
-		Member:    protocol.Member{Identity: claims.Identity, Name: cmp.Or(claims.Name, join.Name)},
+		Member:    protocol.Member{Identity: claims.Identity, Name: cmp.Or(claims.Name, join.Name), IsWaiting: claims.MustWait},
 		RequestID: join.RequestID, Rights: claims.Rights, HasAudienceToken: claims.IsAudience, IsSignallingOnly: join.IsSignallingOnly,
 		VideoSlots: cmp.Or(join.VideoSlots, protocol.DefaultVideoSlots), Token: period, JoinAttempt: join.Attempt,
 	}

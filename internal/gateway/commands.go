@@ -52,7 +52,7 @@ func (c *Connection) handleCommand(command protocol.Command) {
 		case command.Action == protocol.ActionListAudience:
 			result.Audience, result.IsEnforced = new(getAudiencePage(&reply)), true
 		default:
-			result.Token, result.IsEnforced = c.gateway.signInvitation(request.Room, reply.SenderRights, issueTime), true
+			result.Token, result.IsEnforced = c.gateway.signInvitation(request.Room, &reply, issueTime), true
 		}
 		if command.NeedsHostRight() {
 			c.gateway.config.Logger.Info("host command", "room", request.Room, "senderId", request.Command.SenderID,
@@ -116,10 +116,12 @@ func (g *Gateway) SendData(room, identity, topic, text string, done func(*protoc
 	g.callForRoom(wire.AdminRequest{Action: wire.AdminSendData, Room: room, Identity: identity, Data: data}, keepError(done), preconditions...)
 }
 
-// signInvitation returns an access token for a new identity, with hostRights except IsHost.
-func (g *Gateway) signInvitation(room string, hostRights protocol.Rights, issueTime time.Time) string {
+// signInvitation returns an access token for a new identity, with the host's other rights.
+// It carries the waiting room with it, because it outlasts the meeting that has this setting.
+func (g *Gateway) signInvitation(room string, reply *wire.AdminReply, issueTime time.Time) string {
 	claims := protocol.AccessClaims{
-		Room: room, Identity: fmt.Sprintf("guest-%016x", g.config.Random.Uint64()), Rights: hostRights.Subtract(protocol.Rights{IsHost: true}),
+		Room: room, Identity: fmt.Sprintf("guest-%016x", g.config.Random.Uint64()),
+		Rights: reply.SenderRights.Subtract(protocol.Rights{IsHost: true}), MustWait: reply.HasWaitingRoom,
 	}
 	// The room's name has passed the same validation in the host's token.
 	token, _ := g.config.Keyring.SignAccessTokenAt(claims, issueTime, issueTime.Add(protocol.InvitationLifetime))

@@ -93,10 +93,11 @@ type AdminReply struct {
 	// Enforcement means that a mute, removal or end is stored. Unless it IsEnforced, further replies can follow.
 	Enforcement *Enforcement
 	Takeovers   []Takeover
-	// SenderRights answers protocol.ActionInvite.
-	SenderRights protocol.Rights
-	Coverage     *Coverage
-	Matches      []calls.Match
+	// SenderRights and HasWaitingRoom answer protocol.ActionInvite.
+	SenderRights   protocol.Rights
+	HasWaitingRoom bool
+	Coverage       *Coverage
+	Matches        []calls.Match
 	// Rooms answers AdminListRecordingRequests.
 	Rooms []string
 	// AudiencePage answers protocol.ActionListAudience.

@@ -30,7 +30,8 @@ type Join struct {
 	newMeeting *roster.Meeting
 }
 
-// DecideJoin returns the Join for request, which has the rights of its token. A refusal holds once the staged changes commit.
+// DecideJoin returns the Join for request, which has the rights of its token, and its MustWait as IsWaiting.
+// A refusal holds once the staged changes commit.
 func DecideJoin(writer *roster.Writer, request roster.Record, now eventloop.WallTime) (Join, *protocol.Error) {
 	join, meeting := Join{Record: request}, writer.Staged.GetMeeting()
 	if hasMeetingEnded(writer, now) {
@@ -45,12 +46,13 @@ func DecideJoin(writer *roster.Writer, request roster.Record, now eventloop.Wall
 	}
 	switch {
 	case rights.IsHost, request.IsRecorder():
+		record.IsWaiting = false
 	case previous != nil:
-		record.IsWaiting = previous.IsWaiting && (meeting.HasWaitingRoom || meeting.IsLocked)
+		record.IsWaiting = previous.IsWaiting && (request.IsWaiting || meeting.HasWaitingRoom || meeting.IsLocked)
 	case meeting.IsLocked:
 		return Join{}, &protocol.Error{Code: protocol.ErrorRoomLocked, Message: "a host has locked the room"}
 	default:
-		record.IsWaiting = meeting.HasWaitingRoom
+		record.IsWaiting = request.IsWaiting || meeting.HasWaitingRoom
 	}
 	setRights(record, rights)
 	record.UpdateAudience(0)

@@ -22,7 +22,7 @@ func (r *Room) runStateCommand(request *wire.AdminRequest, reply func(wire.Admin
 	if first == nil {
 		refusal := r.checkCommand(request)
 		if refusal == nil && command.Action == protocol.ActionInvite {
-			r.replyAfterCommit(wire.AdminReply{SenderRights: staged.GetMember(request.Command.SenderID).Rights}, reply)
+			r.replyAfterCommit(wire.AdminReply{SenderRights: staged.GetMember(request.Command.SenderID).Rights, HasWaitingRoom: staged.GetMeeting().HasWaitingRoom}, reply)
 			return
 		}
 		if refusal == nil && command.Action == protocol.ActionListAudience {
