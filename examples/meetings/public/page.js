@@ -1,0 +1,63 @@
+// An application's page: it gets a token from its own server, and the SDK from the gateway.
+/** @import * as Steadycall from '../../../web/sdk/index.js' */
+
+const form = document.forms[0];
+const [status, leaveButton, guests, tiles] = ['#status', '#leave', '#guests', '#tiles'].map(
+  (selector) => /** @type {HTMLElement} */ (document.querySelector(selector)),
+);
+
+/** @param {unknown} error */
+const showError = (error) => (status.textContent = error instanceof Error ? error.message : String(error));
+
+/** @param {Steadycall.Room} room */
+function showGuests(room) {
+  const buttons = Array.from(room.waitingParticipants.values(), (guest) => {
+    const button = document.createElement('button');
+    button.textContent = `Admit ${guest.name}`;
+    button.onclick = () => room.admitParticipant(guest).catch(showError);
+    return button;
+  });
+  guests.replaceChildren(...(room.localParticipant.rights.host ? buttons : []));
+}
+
+async function joinRoom() {
+  const response = await fetch('token', {
+    method: 'POST',
+    headers: { 'Content-Type': 'application/json' },
+    body: JSON.stringify(Object.fromEntries(new FormData(form))),
+  });
+  if (!response.ok) throw new Error(await response.text());
+  const { gatewayUrl, token } = await response.json();
+  /** @type {typeof Steadycall} */
+  const { Room } = await import(`${gatewayUrl}/sdk/index.js`);
+
+  const room = new Room();
+  const local = room.localParticipant;
+  room.on('trackPublished', (track) => tiles.append(track.attach()));
+  room.on('trackUnpublished', (track) => track.attachedElements.forEach((video) => video.remove()));
+  room.on('waitingParticipantsChanged', () => showGuests(room));
+  room.on('disconnected', (reason) => {
+    status.textContent = `The call has ended: ${reason}.`;
+    guests.replaceChildren();
+    [form.hidden, leaveButton.hidden] = [false, true];
+  });
+  await room.connect(gatewayUrl, token);
+  leaveButton.hidden = false;
+  leaveButton.onclick = () => room.disconnect();
+
+  if (local.isWaiting) {
+    status.textContent = 'Waiting for a host.';
+    await new Promise((resolve) => room.on('localParticipantUpdated', () => local.isWaiting || resolve(undefined)));
+  }
+  status.textContent = 'In the call.';
+  await Promise.all([local.setMicrophoneEnabled(true), local.setCameraEnabled(true)]).catch(showError);
+}
+
+form.addEventListener('submit', (event) => {
+  event.preventDefault();
+  form.hidden = true;
+  joinRoom().catch((error) => {
+    showError(error);
+    form.hidden = false;
+  });
+});
