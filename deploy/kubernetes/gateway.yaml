@@ -13,7 +13,6 @@ kind: Deployment
 metadata:
   name: gateway
 spec:
-  replicas: 2
   selector:
     matchLabels: {app: steadycall, role: gateway}
   template:
@@ -21,6 +20,11 @@ spec:
       labels: {app: steadycall, role: gateway}
     spec:
       topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: topology.kubernetes.io/zone
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {app: steadycall, role: gateway}
         - maxSkew: 1
           topologyKey: kubernetes.io/hostname
           whenUnsatisfiable: DoNotSchedule

@@ -8,6 +8,7 @@ resources:
   - store.yaml
   - gateway.yaml
   - sfu.yaml
+  - autoscaling.yaml
 images:
   # Set this to the image that you built from deploy/Dockerfile.
   - name: steadycall

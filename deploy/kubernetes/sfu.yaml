@@ -1,12 +1,14 @@
-# One forwarding node on each host with the label steadycall/sfu=true. Clients must reach the
-# host's address on port 7890, UDP and TCP; behind NAT, set STEADYCALL_SFU_MEDIA_ADVERTISE.
+# Forwarding nodes run on hosts with the label steadycall/sfu=true, one on each, because they use its ports.
+# Clients must reach the host's address on port 7890, UDP and TCP; behind NAT, set STEADYCALL_SFU_MEDIA_ADVERTISE.
 apiVersion: apps/v1
-kind: DaemonSet
+kind: Deployment
 metadata:
   name: sfu
 spec:
   # Lets the rooms of a restarted node get new standbys before the next one drains.
   minReadySeconds: 10
+  strategy:
+    rollingUpdate: {maxSurge: 0, maxUnavailable: 1}
   selector:
     matchLabels: {app: steadycall, role: sfu}
   template:
@@ -14,6 +16,12 @@ spec:
       labels: {app: steadycall, role: sfu}
     spec:
       nodeSelector: {steadycall/sfu: "true"}
+      topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: topology.kubernetes.io/zone
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {app: steadycall, role: sfu}
       hostNetwork: true
       dnsPolicy: ClusterFirstWithHostNet
       terminationGracePeriodSeconds: 40
@@ -45,6 +53,7 @@ spec:
             httpGet: {path: /healthz, port: monitoring}
             timeoutSeconds: 5
           resources:
+            # Request nearly the whole host. A node uses all its cores, and the autoscaler compares that use with this.
             requests: {cpu: "2", memory: 2Gi}
           securityContext: {readOnlyRootFilesystem: true, allowPrivilegeEscalation: false}
           volumeMounts:
@@ -55,3 +64,12 @@ spec:
           configMap: {name: configuration}
         - name: secrets
           secret: {secretName: sfu-secrets, defaultMode: 0440}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: sfu
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app: steadycall, role: sfu}
