@@ -195,7 +195,7 @@ func TestLostWriteFailsAfterItsTimeout(t *testing.T) {
 		expected    time.Duration
 	}{
 		"silent member":  {func(leader *modelLeader) { leader.isSilent.Store(true) }, requestTimeout},
-		"another leader": {func(leader *modelLeader) { leader.raftTerm.Add(1) }, requestTimeout},
+		"another leader": {func(leader *modelLeader) { leader.raftTerm.Add(1) }, requestTimeout/2 + requestTimeout/6},
 		"same leader":    {func(*modelLeader) {}, proposalTimeout},
 	} {
 		synctest.Test(t, func(t *testing.T) {

@@ -43,24 +43,26 @@ func (e *endpoint) requestReply(ctx context.Context, timeout time.Duration) {
 	}()
 }
 
-// withReplyTimeout returns the context of a write. It ends at deadline, or timeout after the member's latest reply in its
-// present term if that is later, and after backlogTimeout at most.
+// withReplyTimeout returns the context of a write. It ends at deadline, or timeout after the member's latest reply
+// if that is later, and after backlogTimeout at most. If the write is slow and the term has changed, it ends at once.
 //
 // While the same leader has a quorum, the write is almost certainly in its log or on the way there, and a repetition would
-// only lengthen the backlog. A write that a failure has lost times out as early as a read.
+// only lengthen the backlog. One that went to a previous leader is probably lost, and would keep others out of the window.
 func (e *endpoint) withReplyTimeout(parent context.Context, deadline time.Time, timeout time.Duration) (context.Context, context.CancelFunc) {
 	bounded, cancelBounded := context.WithTimeout(parent, max(backlogTimeout, timeout))
 	ctx, cancel := context.WithCancelCause(bounded)
 	raftTerm := e.getLatestReply().raftTerm
 	// readAllowance is the time before the deadline at which a silent member is asked for a reply.
-	readAllowance := timeout * 2 / 3
+	// A longer one costs more reads under load, and a shorter one fails writes whose member is merely distant.
+	readAllowance := timeout - max(requestTimeout/2, timeout/3)
 	timer := time.AfterFunc(time.Until(deadline)-readAllowance, func() {
 		for delay := time.Duration(0); sleepUnlessCancelled(ctx, delay); {
-			if latest := e.getLatestReply(); latest.raftTerm == raftTerm && latest.arrivalTime.Add(timeout).After(deadline) {
+			latest := e.getLatestReply()
+			if latest.arrivalTime.Add(timeout).After(deadline) {
 				deadline = latest.arrivalTime.Add(timeout)
 			}
 			switch remaining := time.Until(deadline); {
-			case remaining <= 0:
+			case remaining <= 0 || latest.raftTerm != raftTerm:
 				cancel(context.DeadlineExceeded)
 			case remaining <= readAllowance:
 				e.requestReply(parent, timeout)
