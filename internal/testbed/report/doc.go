@@ -80,6 +80,8 @@
 //   - paused_share, fallback_share, speaker_fallback_share: tile time that is paused, or shows a picture under 180p; the
 //     last for the dominant speaker's tile alone.
 //   - picture_changes_per_tile_minute: changes between paused, fallback, and 180p or better.
+//   - message_delay_p99_ms, message_delay_p99_ms_from_same_link: from the sending application to the receiving one, for
+//     reliable data messages that overlap no fault and no checker.Aftermath.
 //   - display_delay_p50_ms, display_delay_p95_ms: from capture until a tile shows the picture, the playout buffer included.
 //   - unprotected_share: measured time in which a client had no connected standby, or a fault had hit that standby.
 //   - joins.refused: participants who got any refusal. Those admitted later count in admitted too, and the others in
