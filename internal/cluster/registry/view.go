@@ -30,8 +30,10 @@ type View struct {
 	// records holds, by key, the cell at depth, and nodes those with StateActive.
 	records, nodes sorted.Map[string, *Node]
 	depth          int
-	hasSnapshot    bool
-	cancelWatch    func()
+	// requiredCount is the argument of RequireNodes.
+	requiredCount int
+	hasSnapshot   bool
+	cancelWatch   func()
 }
 
 // Watch returns a View of all nodes, and calls handleChange after each change with the active records that were written.
@@ -47,6 +49,16 @@ func WatchCell(source store.Store, logger *slog.Logger, address string, handleCh
 	view.watchDepth(initialDepth)
 	return view
 }
+
+// RequireNodes keeps the cell at count nodes or more, as far as the cluster has them.
+func (v *View) RequireNodes(count int) {
+	previous := v.getMinSize()
+	if v.requiredCount = count; v.hasSnapshot && v.getMinSize() != previous {
+		v.adjustDepth(math.MaxInt)
+	}
+}
+
+func (v *View) getMinSize() int { return max(minCellSize, v.requiredCount) }
 
 // GetNode returns the active node with the given cluster address, or nil if the View lacks it.
 func (v *View) GetNode(address string) *Node { return v.nodes.Get(v.getKey(address)) }
@@ -114,9 +126,9 @@ func (v *View) watchDepth(depth int) {
 
 func (v *View) handleEvent(depth int, event store.WatchEvent) {
 	if event.IsSnapshot {
-		if count := countActive(event.Updated); depth > 0 && count < minCellSize {
+		if count := countActive(event.Updated); depth > 0 && count < v.getMinSize() {
 			// Each bit less doubles the expected count.
-			v.watchDepth(max(0, depth-bits.Len(uint(minCellSize/(count+1))|1)))
+			v.watchDepth(max(0, depth-bits.Len(uint(v.getMinSize()/(count+1))|1)))
 			return
 		}
 		v.records, v.nodes = sorted.Map[string, *Node]{}, sorted.Map[string, *Node]{}
@@ -141,14 +153,19 @@ func (v *View) handleEvent(depth int, event store.WatchEvent) {
 		v.nodes.Put(entry.Key, node)
 		updated = append(updated, node)
 	}
+	v.adjustDepth(previousCount)
+	v.handleChange(updated)
+}
+
+// adjustDepth halves a cell that is large enough, and widens one that is too small and has under previousCount nodes.
+func (v *View) adjustDepth(previousCount int) {
 	switch {
 	case v.address == "":
-	case depth > 0 && v.nodes.GetCount() < min(previousCount, minCellSize):
-		v.watchDepth(depth - 1)
-	case depth < schema.MaxCellDepth && v.countSubcell() >= splitCellSize:
-		v.watchDepth(depth + 1)
+	case v.depth > 0 && v.nodes.GetCount() < min(previousCount, v.getMinSize()):
+		v.watchDepth(v.depth - 1)
+	case v.depth < schema.MaxCellDepth && v.countSubcell() >= v.getMinSize()*splitCellSize/minCellSize:
+		v.watchDepth(v.depth + 1)
 	}
-	v.handleChange(updated)
 }
 
 // countSubcell returns the size of the node's cell at the next depth.

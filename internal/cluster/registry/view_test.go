@@ -94,6 +94,22 @@ func TestCellsStayBoundedWhileTheClusterGrowsAndShrinks(t *testing.T) {
 	}
 }
 
+func TestCellWidensWhileNodesAreRequired(t *testing.T) {
+	source := &queuedStore{database: memstore.New()}
+	views := source.registerNodes(300)
+	view := views[0]
+	for _, requiredCount := range []int{100, 1000} {
+		view.RequireNodes(requiredCount)
+		source.runCallbacks()
+		if count := len(view.ListNodes()); count < min(requiredCount, len(views)) || count >= 3*requiredCount {
+			t.Errorf("RequireNodes(%d) gave a cell of %d of %d nodes", requiredCount, count, len(views))
+		}
+	}
+	view.RequireNodes(0)
+	source.runCallbacks()
+	checkCells(t, views)
+}
+
 func TestRecordsWithoutRingKeyAreVisible(t *testing.T) {
 	const oldCount, newCount = 200, 5
 	source := &queuedStore{database: memstore.New()}

@@ -18,6 +18,7 @@ func (n *Node) startReplication() {
 	n.peers = replication.NewPeers(replication.Config{
 		Loop: n.loop, Monitor: n.monitor, Network: n.config.Network, Self: &n.self, Distances: n.distances,
 		ListNodes:       func() []*registry.Node { return n.registry.ListNodes() },
+		RequireNodes:    func(count int) { n.registry.RequireNodes(count) },
 		GetArchivedCopy: n.archive.GetCopy, HasStoreFailed: n.store.HasRecentlyFailed, IsUnserved: n.isUnserved,
 		WasStoreLate: n.store.WasRecentlyLate, ProbeStore: n.store.ReadProbeKey,
 		HasNoInput: func() bool { return n.cluster.HasNoInput() },

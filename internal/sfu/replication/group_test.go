@@ -73,7 +73,8 @@ func newOwner(t *testing.T, zones ...string) *testOwner {
 	}
 	isFalse := func() bool { return false }
 	peers := replication.NewPeers(replication.Config{
-		Loop: loop, Monitor: o.monitor, Network: o, Self: self, ListNodes: func() []*registry.Node { return nodes },
+		RequireNodes: func(int) {},
+		Loop:         loop, Monitor: o.monitor, Network: o, Self: self, ListNodes: func() []*registry.Node { return nodes },
 		Distances:      placement.NewDistances(""),
 		HasStoreFailed: isFalse, HasNoInput: isFalse, IsUnserved: isFalse, IsDraining: isFalse,
 		WasStoreLate: isFalse, ProbeStore: func(done func(error)) { done(nil) },

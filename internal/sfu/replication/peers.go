@@ -24,6 +24,8 @@ const (
 	participantsPerPeer        = 40
 	// spareCandidateCount is the number of candidates, beyond a room's sections in a region, among which the next one opens.
 	spareCandidateCount = 2
+	// cellNodesPerSection leaves each section a node of its own, also if the members are in only some of the regions.
+	cellNodesPerSection = 2
 	// A standby that lacks capacity is replaced by a peer that would stay below maxSuccessorShare of its own. A measured
 	// capacity varies, so with a higher value a nearly full cluster replaces standbys without end.
 	maxSuccessorShare = 0.85
@@ -41,7 +43,9 @@ type Config struct {
 	Self *registry.Node
 	// ListNodes returns the nodes of the cell.
 	ListNodes func() []*registry.Node
-	Distances *placement.Distances
+	// RequireNodes widens the cell to count nodes.
+	RequireNodes func(count int)
+	Distances    *placement.Distances
 	// GetArchivedCopy returns the roster that an earlier owner has sent, or nil.
 	GetArchivedCopy func(room string) *roster.Copy
 	// HasStoreFailed and WasStoreLate report a recent failure of the store, and a recent late reply.
@@ -96,6 +100,11 @@ type Duties struct {
 
 // UpdateWatches extends the candidates past unusable nodes, and sets every heartbeat interval.
 func (s *Peers) UpdateWatches(duties Duties) {
+	sectionCount := 0
+	for _, count := range duties.SectionCounts {
+		sectionCount += count
+	}
+	s.config.RequireNodes(cellNodesPerSection * sectionCount)
 	if s.isOrderStale {
 		s.orderNodes()
 		s.isOrderStale = false

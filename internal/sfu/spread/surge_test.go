@@ -50,3 +50,30 @@ func TestSurgeInAnotherRegionFindsOpenSectionsThere(t *testing.T) {
 
 // maxJoinRoundTrips is too few for the opening of a section.
 const maxJoinRoundTrips = 2
+
+func TestSectionsOpenBeyondTheCellOfTheWriter(t *testing.T) {
+	t.Parallel()
+	// A cell has about half of nodeCount.
+	const nodeCount, memberCount, minNodeCount = 80, 60, 56
+	c := controltest.New(t, controltest.Options{NodeCount: nodeCount, SectionSize: 1})
+	c.Loop.RunFor(time.Second)
+	var clients []*client
+	for range memberCount {
+		clients = append(clients, c.NewClient(room).Start())
+		c.Loop.RunFor(50 * time.Millisecond)
+	}
+	waitForMedia(c, 5*time.Second, clients)
+	nodes := map[*process]bool{}
+	for _, added := range clients {
+		nodes[added.GetMediaNode()] = true
+	}
+	if len(nodes) < minNodeCount {
+		t.Errorf("%d nodes serve %d sections, expected at least %d", len(nodes), memberCount, minNodeCount)
+	}
+	// The next writer has a cell of its own.
+	writer := getOwner(c, 0)
+	writer.Kill()
+	waitForMedia(c, 5*time.Second, clients, writer)
+	checkRoomWorks(t, c, clients)
+	checkNoRejoin(t, clients)
+}
