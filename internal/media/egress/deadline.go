@@ -74,6 +74,9 @@ func (d *downlink) rankFallback(now eventloop.Time, t *tile) eventloop.Time {
 		return rank.Add(lingerBias)
 	case t.parent.paused != "" && t.parent.pictureTime == 0:
 		rank = rank.Add(resumeBias)
+	case t.repairBytes > 0 && t.isRestoring(now) && d.hasKeyframeRepair(t):
+		// The tile has no picture, and its growing backlog would rank it last for as long as the link is busy.
+		return 0
 	}
 	if !isOnTime {
 		// The whole backlog serves only as references for a frame that has not arrived yet.

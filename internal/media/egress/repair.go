@@ -267,7 +267,7 @@ func (d *downlink) pruneRepairs(now eventloop.Time) {
 		record := d.FindPacket(request.sequence)
 		f := d.getUsefulFrame(now, record)
 		if f == nil || (request.isDuplicate || f.Temporal > 0 && d.getTile(record).isFallback()) &&
-			!d.hasRoomForDuplicate(now) && !d.getTile(record).isRestoredBy(now, f) {
+			!d.hasRoomForDuplicate(now) {
 			if record != nil {
 				if record.IsQueued = false; f == nil && !request.isDuplicate {
 					d.abandonRepair(record)
@@ -307,6 +307,14 @@ func (d *downlink) chooseRepair(now eventloop.Time, chosen *tile) (best int, bes
 		}
 	}
 	return best, bestTile
+}
+
+// hasKeyframeRepair reports whether the retransmission of a keyframe of t is queued.
+func (d *downlink) hasKeyframeRepair(t *tile) bool {
+	return slices.ContainsFunc(d.repair.video, func(request repairRequest) bool {
+		record := d.FindPacket(request.sequence)
+		return !request.isDuplicate && record != nil && record.IsKey && int(record.Slot) == t.slot.Index
+	})
 }
 
 // sendRepair serves the request with the given index.

@@ -315,7 +315,8 @@ func (t *tile) offerFrame(now eventloop.Time, f *frames.Frame) {
 		}
 		t.dropFramesAfter(now, f)
 		// A keyframe that is smaller than the backlog ahead of it shows a picture sooner without that backlog.
-		if f.Layer == t.layer && t.queuedBytes-t.getSentBytes() > len(f.Data) {
+		// After a takeover, a fallback stream often has two: one for the sender's change of path, and one for the request.
+		if f.Layer == t.layer && (t.queuedBytes-t.getSentBytes() > len(f.Data) || t.packetIndex == 0 && t.isRestoredBy(now, f)) {
 			t.dropFrames(len(t.queue))
 		}
 		t.switchLayer(now, f.Layer)
