@@ -172,6 +172,10 @@ func (d *downlink) getVideoBudget(now eventloop.Time, share float64, reserved bw
 	budget.FallbackKeep = d.Estimate.Scale(share*fallbackKeepMargin) - audio.StreamBitrate - controlBitrate
 	if now >= d.Estimator.GetDrainTime().Add(resumeDelay) {
 		budget.FallbackResume = budget.FallbackKeep.Scale(fallbackResumeMargin)
+		// The stall budget's limit is constant and far under the link's rate, so a paused tile needs no margin for a dip.
+		if d.IsBoundByStallBudget() {
+			budget.FallbackResume = budget.FallbackKeep.Scale(upgradeMargin)
+		}
 		budget.Resume = d.Estimate.Scale(resumeShare) - audio.StreamBitrate
 	}
 	return budget

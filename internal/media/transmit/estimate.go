@@ -46,6 +46,12 @@ func (l *Link) IsCapped() bool {
 	return l.Estimate >= l.client.Worker.ReceiverLimit && l.Estimate < bwe.MaxEstimate
 }
 
+// IsBoundByStallBudget reports whether the stall budget holds the estimate well under what the link carries.
+func (l *Link) IsBoundByStallBudget() bool {
+	const minHeadroom = 1.4
+	return l.Estimate == l.StallBudget.GetRateLimit() && l.Estimator.GetReliableEstimate() > l.Estimate.Scale(minHeadroom)
+}
+
 // IsLossy reports whether the link loses enough packets to need redundancy.
 func (l *Link) IsLossy() bool { return l.Estimator.GetLossRate() > MinRepairedLoss }
 
