@@ -62,7 +62,9 @@ func (n *Node) listOwnedPaths() (rooms [][]detector.PathTarget) {
 
 func (n *Node) listStandbyPaths() (rooms [][]detector.PathTarget) {
 	for s := range n.standbyRooms.IterateValues() {
-		if s.watch.peer.IsDown(detector.StandbyTimeout) {
+		// An owner that has lost the room still answers heartbeats, but no longer replicates.
+		replicaAge := n.loop.Now().Sub(s.replica.GetStatus().ReceiveTime)
+		if s.watch.peer.IsDown(detector.StandbyTimeout) || replicaAge > detector.ReplicationInterval+detector.StandbyTimeout {
 			// Its replica says nothing of the owner's present loss, and the clients may be beyond the same partition.
 			continue
 		}
