@@ -58,7 +58,9 @@ In one region, on the quiet machine, alternately (`load scenarios/join-surge.yam
 | Joins a second, 4 nodes | 18,167; 16,452; 17,895 | 16,416; 17,249; 18,108 |
 | Joins a second, 400 nodes | 15,109; 15,457; 15,379 | 14,286; 14,900; 14,939 |
 
-Writes that had gone to the dead leader held the window until their timeout. So the next commit fails them at the change of the term, and asks a silent member for a read after 250 ms instead of 167.
+So the highest rate with 400 nodes fell by 3%, and **the death of the leader may cost more,** although older runs of that scenario had 535 to 1,016 ms too. My guesses are that writes to the dead leader held the window until their timeout,
+and that the added reads cost the 3%. A later commit fails such writes at the change of the term, and asks a silent member for a read after 250 ms instead of 167. **It was not measured on a quiet machine.**
+On three overloaded cores, at 30% of that scenario, all runs were invalid: the p99 was 1.4 to 8.4 s before, with joins never admitted in three of seven runs, and 1.8 to 5.9 s after, with all admitted in all six.
 
 The simulator has its own client, and no backlog. `search --requests --first-seed 206000001 --count 2000` passes. With a temporary patch that delays writes by 0.3 to 4 s for a third of the time, and lets them wait,
 one schedule fails (206001142: media returns over 5 s after a rejoin). The same one fails if the delayed writes time out as before.
