@@ -178,3 +178,27 @@ func TestRefusalDropsOnlyAMessageThatWasSentOnce(t *testing.T) {
 	expectEqual(t, "refusals", 1, len(refusals))
 	expectEqual(t, "refused text", "a", refusals[0].Data.Text)
 }
+
+func TestResumeThatPrecedesAnEchoIsRepeatedIfTheStoreMayHaveLostTheMessage(t *testing.T) {
+	for name, test := range map[string]struct {
+		joined     protocol.Joined
+		isRepeated bool
+	}{
+		"same generation":  {protocol.Joined{MemberID: ownID}, false},
+		"provisional":      {protocol.Joined{MemberID: ownID, IsProvisional: true}, true},
+		"later generation": {protocol.Joined{MemberID: ownID, Generation: "second"}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newJoinedFixture(t)
+			f.sendTexts("a")
+			f.client.signalling.dialGateway()
+			f.connections[0].handler.HandleMessage(new(newEcho(1)))
+			f.receive(protocol.ServerMessage{Joined: &test.joined})
+			f.loop.RunFor(time.Millisecond)
+			expectEqual(t, "second connection is closed", test.isRepeated, f.connections[1].isClosed)
+			if test.isRepeated {
+				expectEqual(t, "DataIndex", 101, f.connections[2].sent[0].Resume.DataIndex)
+			}
+		})
+	}
+}

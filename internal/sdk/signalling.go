@@ -43,6 +43,8 @@ type signalling struct {
 	attempt     uint32
 	// isAttached means that Joined has arrived on connections[0].
 	isAttached bool
+	// generation is that of the latest Joined that has attached a connection.
+	generation string
 	// mayHaveJoined means that a Join was sent whose outcome is unknown.
 	mayHaveJoined bool
 	backoff       time.Duration
@@ -72,6 +74,14 @@ type gatewayConnection struct {
 	checkTimer                      *eventloop.Timer
 	// partialMessage holds the fragments so far of one message.
 	partialMessage []byte
+	// precedesEcho means that an earlier connection has delivered an echo since this one's Resume.
+	precedesEcho bool
+}
+
+// mayHideLoss reports whether the owner that has sent joined may lack the message of such an echo.
+// Only a Resume with that message's index would then tell the room of the gap.
+func (c *gatewayConnection) mayHideLoss(joined *protocol.Joined) bool {
+	return c.precedesEcho && !c.isAttached() && (joined.IsProvisional || joined.Generation != c.signalling.generation)
 }
 
 func (c *gatewayConnection) isAttached() bool {
@@ -88,8 +98,13 @@ func (c *gatewayConnection) HandleMessage(message *protocol.ServerMessage) {
 	switch {
 	case message.Error != nil:
 		s.client.handleError(c, message.Error)
+	case message.Joined != nil && c.mayHideLoss(message.Joined):
+		for range index + 1 {
+			s.connections[0].replaceAfter(0)
+		}
 	case message.Joined != nil && !message.Joined.IsConfirmation:
 		s.closeConnections(0, index)
+		s.generation = message.Joined.Generation
 		s.backoff, s.unansweredTime, s.attachDuration = minBackoff, 0, c.messageTime.Sub(c.dialTime)
 		s.client.handleMessage(message)
 	case message.Fragment != nil:
@@ -97,6 +112,11 @@ func (c *gatewayConnection) HandleMessage(message *protocol.ServerMessage) {
 	case c.isAttached():
 		if message.Offer != nil {
 			s.rejoinRequest = nil
+		}
+		if message.Data != nil && message.Data.From == s.client.memberID {
+			for _, later := range s.connections[1:] {
+				later.precedesEcho = true
+			}
 		}
 		if showsLiveOwner(message) {
 			s.unansweredTime = 0

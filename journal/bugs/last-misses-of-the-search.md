@@ -25,3 +25,13 @@ The first two rows are 14 of 16, and cannot be ended without a guess: the absent
 | Open the room provisionally from the resume tokens | A removed member's token is as good as the others'. |
 | Let each client receive and send only within its own last roster | A removal is confirmed once the holders have it, so a bystander's roster can lack it. |
 | Confirm a removal only once every client has acknowledged it | One client on a bad link would then hold up every removal, and a client that restarts forgets it. |
+
+## Findings that led to no change
+
+These are from the seeds above 200000000, partly with more losses of the store than the search draws.
+
+| Report | Cause |
+|---|---|
+| With `--regions`, a standby lacks a path at the end, as in 200020056 | A planned move began in the run's last 4 s |
+| With `--regions`, a sender lacks an echo at the end | In the traced one, it resumes every 1.3 s over a round trip of 200 ms, in a room with about 700 kbps of messages |
+| Members keep a roster that the final read lacks | Every process restarts, and the disks roll back past a loss to the first generation. The members' tokens then start the wait of 30 s for survivors, which outlasts the run. They get `roster-lost` after it. Skipping that wait under `store.expects_data` passed, and was dropped: a survivor that the old disks do not list would have no time to appear. |

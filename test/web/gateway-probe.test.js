@@ -191,3 +191,21 @@ test('a short message does not delay the next dial', (context) => {
   probeFor(750, true);
   assert.equal(sockets.length, 2);
 });
+
+for (const [joined, isRepeated] of /** @type {const} */ ([
+  [{}, false],
+  [{ provisional: true }, true],
+  [{ generation: 'second' }, true],
+])) {
+  test(`a resume that precedes an echo is repeated after ${JSON.stringify(joined)}: ${isRepeated}`, (context) => {
+    const { signalling, sockets, runTimersFor } = joinRoom(context);
+    sockets[0].receive({ joined: { memberId: 2 } });
+    signalling.open();
+    sockets[1].finishHandshake();
+    sockets[0].receive({ data: { from: 2, sequence: 1, index: 101 } });
+    sockets[1].receive({ joined: { memberId: 2, ...joined } });
+    assert.equal(signalling.isJoined, !isRepeated);
+    runTimersFor(100);
+    assert.equal(sockets.length, isRepeated ? 3 : 2);
+  });
+}

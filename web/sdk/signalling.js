@@ -94,6 +94,7 @@ export function isFromLiveOwner({ error, heartbeat }) {
  * @property {string} url Its element of the gateway URLs.
  * @property {number} dialTime
  * @property {boolean} hasMessage
+ * @property {boolean} [precedesEcho] Whether an earlier connection has delivered an echo since this one's Resume.
  * @property {SilenceTimer} silenceTimer
  * @property {ReturnType<typeof setInterval>} [pingTimer]
  */
@@ -109,6 +110,11 @@ export class Signalling {
   #connections = [];
   /** @type {GatewayConnection | undefined} */
   #joinedConnection;
+  /**
+   * The latest that has answered a Join or Resume.
+   * @type {ServerMessage['joined']}
+   */
+  #joined;
   #attempt = 0;
   /** @type {GatewayRace | undefined} */
   #race;
@@ -430,12 +436,19 @@ export class Signalling {
   #handleMessage(connection, message) {
     this.#restartSilenceTimer(connection);
     connection.hasMessage = true;
-    const { ack, error, joined, offer } = message;
+    const { ack, data, error, joined, offer } = message;
+    if (joined && this.#mayHideLoss(connection, joined)) {
+      this.#closeConnections(this.#connections.slice(0, this.#connections.indexOf(connection)));
+      return this.#replaceConnection(connection, new SteadycallError('unavailable', 'the resume precedes an echo'));
+    }
+    if (data && data.from === this.#joined?.memberId && connection === this.#joinedConnection)
+      for (const later of this.#connections.slice(1)) later.precedesEcho = later.socket.readyState === WebSocket.OPEN;
     if (ack?.updateSequence === this.#updateSequence) clearTimeout(this.#updateTimer);
     if (joined && !joined.confirmation) {
       this.#attachDurationMs = performance.now() - connection.dialTime;
       this.#closeConnections(this.#connections.slice(0, this.#connections.indexOf(connection)));
       this.#joinedConnection = connection;
+      this.#joined = joined;
       this.#isMember = true;
       this.#dialCount = this.#failureCount = 0;
     }
@@ -450,6 +463,17 @@ export class Signalling {
       this.#handler.handleMessage(message);
       if (offer) this.#rejoin = undefined;
     }
+  }
+
+  /**
+   * Returns whether the owner that has sent `joined` may lack a message whose echo has followed the Resume.
+   * Only a Resume with that message's index would then tell the room of the gap.
+   * @param {GatewayConnection} connection
+   * @param {NonNullable<ServerMessage['joined']>} joined
+   */
+  #mayHideLoss(connection, joined) {
+    const mayFollowLoss = joined.provisional || joined.generation !== this.#joined?.generation;
+    return connection.precedesEcho && connection !== this.#joinedConnection && mayFollowLoss;
   }
 
   /**
