@@ -35,3 +35,5 @@ These are from the seeds above 200000000, partly with more losses of the store t
 | With `--regions`, a standby lacks a path at the end, as in 200020056 | A planned move began in the run's last 4 s |
 | With `--regions`, a sender lacks an echo at the end | In the traced one, it resumes every 1.3 s over a round trip of 200 ms, in a room with about 700 kbps of messages |
 | Members keep a roster that the final read lacks | Every process restarts, and the disks roll back past a loss to the first generation. The members' tokens then start the wait of 30 s for survivors, which outlasts the run. They get `roster-lost` after it. Skipping that wait under `store.expects_data` passed, and was dropped: a survivor that the old disks do not list would have no time to appear. |
+| A message index repeats | The open `index-repeats-after-unwitnessed-rollback.yaml` |
+| A message has two indexes | A partitioned owner has it pending, and its successor commits and echoes it. The successor's history is then destroyed, and the first owner commits it again. The member who reported it gets it once. The checker allows two indexes only without an earlier echo, and was left as it is. |
