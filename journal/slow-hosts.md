@@ -11,3 +11,9 @@
 | `TestRollingRestartUnderLoadKeepsEveryPromise`, and the tests that use `runReportCommand` | No violation and no rejoin, but `load` called the run invalid, since its generator lagged 70 ms at p99. | That one cause is accepted. Every promise, every other cause of an invalid run, and the tests' own assertions still apply. A slower generator now shows only in benchmarks. |
 | `TestLoadCarriesSmokeScenarioThroughCrash` | The only failure of the stage when half of its processes were paused every 150 ms, for up to 150 ms: good links had 45% quality, with a generator 142 ms late at p99. | Quality is required of a valid run only. |
 | `TestLoadEmulatesRegions`, `TestWipedMemberRejoinsWhileWritesContinue`, `TestStoreSurvivesRandomFaults` | All three failed in one minute in which an `fdatasync` took 8.8 s and the store answered no write within its 500 ms. | None. No real-time test can pass then. |
+
+## A crash of the race detector
+
+The race stage once ended in a segmentation fault in `etcdstore`'s backlog tests, and then in 5 of 6 reruns. A `synctest` bubble of Go 1.26 has one race context for all its timers,
+and a channel timer that is already due runs on the receiving goroutine's thread, so several threads used that context at once (`maybeRunChan` in the runtime's `time.go`).
+`sleepUnlessCancelled` made such timers for a delay of 0. It now uses a context's timeout.

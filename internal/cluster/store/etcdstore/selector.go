@@ -237,9 +237,9 @@ func (s *selector) probeMember(ctx context.Context, member *endpoint, margin tim
 
 // sleepUnlessCancelled waits for duration and reports whether ctx is still live.
 func sleepUnlessCancelled(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
+	// In a synctest bubble, a channel timer that is already due can crash the race detector of Go 1.26.
+	timeout, cancel := context.WithTimeout(ctx, duration)
+	defer cancel()
+	<-timeout.Done()
 	return ctx.Err() == nil
 }
