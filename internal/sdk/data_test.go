@@ -202,3 +202,25 @@ func TestResumeThatPrecedesAnEchoIsRepeatedIfTheStoreMayHaveLostTheMessage(t *te
 		})
 	}
 }
+
+func TestReplayedServerMessageIsDeliveredOnce(t *testing.T) {
+	f := newJoinedFixture(t)
+	receiveMessages := func(indexes ...uint64) {
+		for _, index := range indexes {
+			f.receive(protocol.ServerMessage{Data: &protocol.Data{Sequence: 1, Index: index}})
+		}
+	}
+	receiveMessages(8, 9)
+	// This answers a resume that was sent before those two arrived on the earlier connection.
+	f.acknowledgeJoin()
+	receiveMessages(8, 9, 10)
+	f.receive(protocol.ServerMessage{DataGap: &protocol.DataGap{Index: 4}})
+	receiveMessages(5)
+	f.receive(protocol.ServerMessage{Joined: &protocol.Joined{MemberID: ownID, Generation: "second", IsReset: true}})
+	receiveMessages(2)
+	var actual []uint64
+	for _, event := range getEvents[DataReceived](f) {
+		actual = append(actual, event.Data.Index)
+	}
+	expectEqual(t, "delivered indexes", "[8 9 10 5 2]", fmt.Sprint(actual))
+}

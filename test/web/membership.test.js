@@ -28,6 +28,8 @@ function startJoin(context) {
   const sockets = [];
   /** @type {string[]} */
   const events = [];
+  /** @type {(number | undefined)[]} */
+  const dataIndexes = [];
   Reflect.set(globalThis, 'WebSocket', function () {
     return sockets[sockets.push(new FakeSocket()) - 1];
   });
@@ -42,14 +44,14 @@ function startJoin(context) {
       handleRosterChange: ({ version }) => events.push(`change ${version}`),
       handleEnd: (reason) => events.push(`end ${reason}`),
       handleServerUpdate: ignore,
-      handleData: ignore,
+      handleData: ({ index }) => dataIndexes.push(index),
       handleMessage: ignore,
       handleInterruption: ignore,
     },
   );
   membership.signalling.open();
   sockets[0].onopen();
-  return { membership, sockets, events };
+  return { membership, sockets, events, dataIndexes };
 }
 
 const JOINED = { joined: { memberId: 1, resumeToken: 'resume', rosterVersion: 1, members: [{ id: 1 }] } };
@@ -140,4 +142,20 @@ test('a reset forgets only the senders whose IDs may be reused', (context) => {
     assert.deepEqual(actual, expected);
     sockets[0].receive({ joined: { ...JOINED.joined, members, reset: true, generation: 'second', commonMemberId: 2 } });
   }
+});
+
+test('a replayed message of the server API is delivered once', (context) => {
+  const { sockets, dataIndexes } = startJoin(context);
+  const receiveMessages = (/** @type {number[]} */ ...indexes) =>
+    indexes.forEach((index) => sockets[0].receive({ data: { sequence: 1, index, text: 'a' } }));
+  sockets[0].receive(JOINED);
+  receiveMessages(8, 9);
+  // This answers a resume that was sent before those two arrived on the earlier connection.
+  sockets[0].receive(JOINED);
+  receiveMessages(8, 9, 10);
+  sockets[0].receive({ dataGap: { index: 4 } });
+  receiveMessages(5);
+  sockets[0].receive({ joined: { ...JOINED.joined, members: [{ id: 1, publishing: {} }], reset: true } });
+  receiveMessages(2);
+  assert.deepEqual(dataIndexes, [8, 9, 10, 5, 2]);
 });

@@ -86,6 +86,11 @@ export class DataExchange {
   #pendingBySequence = new Map();
   /** @type {Map<number, number>} */
   #lastSequenceBySender = new Map();
+  /**
+   * The index of the latest message of the server API, whose sequence can restart after a loss of the store.
+   * A resume replays what has arrived on the earlier connection since it was sent.
+   */
+  #lastServerIndex = 0;
   /** @type {string | undefined} */
   #resetGeneration;
 
@@ -191,16 +196,25 @@ export class DataExchange {
   }
 
   /**
-   * Records a message of another member, and returns whether this is its first delivery.
-   * @param {number} senderId
+   * Records a message of another sender, and returns whether this is its first delivery.
+   * @param {number} senderId It is 0 for the server API.
    * @param {number} sequence
+   * @param {number} [index]
    */
-  acceptDelivery(senderId, sequence) {
-    // The server API repeats no message, and its sequence can restart after a loss of the store.
-    if (senderId === 0) return true;
+  acceptDelivery(senderId, sequence, index = 0) {
+    if (senderId === 0) {
+      const isFirst = index > this.#lastServerIndex;
+      if (isFirst) this.#lastServerIndex = index;
+      return isFirst;
+    }
     if (sequence <= (this.#lastSequenceBySender.get(senderId) ?? 0)) return false;
     this.#lastSequenceBySender.set(senderId, sequence);
     return true;
+  }
+
+  /** @param {number} index That of a gap, which can be below the latest after a loss of the store. */
+  handleGap(index) {
+    this.#lastServerIndex = Math.min(this.#lastServerIndex, index);
   }
 
   /**
@@ -211,6 +225,7 @@ export class DataExchange {
   forgetSenders({ generation, commonMemberId = 0 }) {
     if (generation && generation === this.#resetGeneration) return;
     this.#resetGeneration = generation;
+    this.#lastServerIndex = 0;
     for (const senderId of this.#lastSequenceBySender.keys())
       if (senderId > commonMemberId) this.#lastSequenceBySender.delete(senderId);
   }

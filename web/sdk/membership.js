@@ -178,7 +178,10 @@ export class Membership {
     }
     if (heartbeat && this.memberId) this.#roster.handleHeartbeat(heartbeat.rosterVersion);
     if (data) this.#handleData(data);
-    if (dataGap) this.#dataIndex = dataGap.index;
+    if (dataGap) {
+      this.#dataIndex = dataGap.index;
+      this.data.handleGap(dataGap.index ?? 0);
+    }
     if (dataRefusal) this.data.handleRefusal(dataRefusal);
     if (ack?.updateSequence) this.#announcer.handleAck(ack.updateSequence, ack.rosterVersion);
     if (ack) this.#applyMutes();
@@ -263,7 +266,7 @@ export class Membership {
     this.#dataIndex = data.index ?? this.#dataIndex;
     if (data.from === this.memberId) return this.#handleEcho(data);
     this.signalling.recordDataProgress(data.text?.length ?? 0);
-    if (data.reliable === false || this.data.acceptDelivery(data.from ?? 0, data.sequence))
+    if (data.reliable === false || this.data.acceptDelivery(data.from ?? 0, data.sequence, data.index))
       this.#handler.handleData(data);
   }
 
