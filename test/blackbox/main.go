@@ -32,9 +32,10 @@ var (
 	faultList   = flag.String("faults", strings.Join(cluster.ListFaultNames(), ","), "the faults of a round")
 	roundCount  = flag.Int("rounds", 1, "how often each fault is injected")
 	seed        = flag.Uint64("seed", rand.Uint64N(1e9), "draws the order, targets and durations of the faults")
-	scale       = flag.Int("scale", 1, "multiplies the rooms; 1 has about 160 clients")
+	scale       = flag.Int("scale", 1, "multiplies the rooms; 1 has about 180 clients")
 	nodeCount   = flag.Int("nodes", 5, "the number of forwarding nodes")
 	sectionSize = flag.Int("section-size", 0, "divide every room into sections of this size, so that it spans nodes")
+	hasRegions  = flag.Bool("regions", false, "use three regions and five store members; the faults of a zone then hit a region")
 	flagList    = flag.String("server-flags", "", "further flags of every server process, separated by spaces")
 	executable  = flag.String("executable", "", "a server binary to use in place of a build of this checkout")
 	directory   = flag.String("output-directory", "", "a new directory for the record and logs (default: a temporary one)")
@@ -109,10 +110,18 @@ func runCluster() error {
 		}
 	}
 	recorder := record.NewRecorder()
+	storeCount := 3
+	if *hasRegions {
+		storeCount = 5
+	}
 	servers, err := cluster.Start(cluster.Options{
 		Executable: *executable, Directory: *directory, Flags: strings.Fields(*flagList),
-		StoreCount: 3, GatewayCount: 3, NodeCount: *nodeCount,
+		StoreCount: storeCount, GatewayCount: 3, NodeCount: *nodeCount, HasRegions: *hasRegions,
 	}, recorder)
+	if err != nil {
+		return err
+	}
+	stopRecorder, err := servers.StartRecorder()
 	if err != nil {
 		return err
 	}
@@ -124,6 +133,9 @@ func runCluster() error {
 		recorder.AddEvent(record.Event{Failure: err.Error()})
 	} else {
 		load.Stop()
+		if err := stopRecorder(); err != nil {
+			recorder.AddEvent(record.Event{Failure: err.Error()})
+		}
 		for deadline := time.Now().Add(webhookTimeout); time.Now().Before(deadline); time.Sleep(5 * time.Second) {
 			if !checker.CheckRecord(recorder.ListEvents()).HasViolation(checker.WebhookDelivery) {
 				break

@@ -1,5 +1,5 @@
 // Package checker checks the record of a black-box run against the promises of the README, docs/protocol.md,
-// docs/server-api.md, docs/hosts.md, docs/overview.md and docs/operations.md. It uses no code of the product.
+// docs/server-api.md, docs/hosts.md, docs/recording.md, docs/overview.md and docs/operations.md. It uses no code of the product.
 package checker
 
 import (
@@ -58,6 +58,7 @@ type room struct {
 	writes   map[setting][]*write
 	// firstRequests has the first message of each connection.
 	firstRequests map[int64]*record.Event
+	hasViewers    bool
 }
 
 type checker struct {
@@ -93,7 +94,7 @@ func CheckRecord(events []*record.Event) *Report {
 }
 
 func (r *room) addEvent(event *record.Event) {
-	r.events = append(r.events, event)
+	r.events, r.hasViewers = append(r.events, event), r.hasViewers || record.IsViewer(event.Identity)
 	if event.Call != nil && slices.Contains([]string{"mute", "remove", "end"}, event.Call.Operation) {
 		r.requests = append(r.requests, event)
 	}
@@ -145,6 +146,7 @@ func (r *room) checkRoom() {
 	r.checkData()
 	r.checkAudio()
 	r.checkWaitingGuests()
+	r.checkRecordings()
 	r.checkWebhooks(histories)
 	r.checkProgress()
 }
@@ -166,11 +168,13 @@ func (r *room) checkProgress() {
 		if event.Received != nil && event.Received.CommandResult != nil {
 			// A loss can have ended the sender or the target.
 			s, refusal := r.sessions[event.Session], event.Received.CommandResult.Error
-			r.expect(Progress, event.Time, refusal == nil || refusal.Code == "unavailable" || r.hasDestructionBetween(r.events[0].Time, event.Time),
+			r.expect(Progress, event.Time, refusal == nil || refusal.Code == "unavailable" || refusal.Code == "no-recorder" ||
+				r.hasDestructionBetween(r.events[0].Time, event.Time),
 				"a command of %s got %+v", s, refusal)
 		}
 		if call := event.Call; call != nil {
-			r.expect(Progress, event.Time, slices.Contains([]int{0, 200, 202, 404, 503}, call.Status), "%+v", call)
+			r.expect(Progress, event.Time, slices.Contains([]int{0, 200, 202, 404, 503}, call.Status) ||
+				call.Status == 409 && call.Operation == "start-recording", "%+v", call)
 		}
 	}
 }
@@ -237,6 +241,8 @@ func (c *checker) countEvent(event *record.Event) {
 		c.report.EventCounts["dataGap after "+c.getFaultName(event.Time)]++
 	case event.Received != nil && event.Received.CommandResult != nil:
 		c.report.EventCounts[fmt.Sprint("commandResult, refused: ", event.Received.CommandResult.Error != nil)]++
+	case event.Recording != nil:
+		c.report.EventCounts["recordings"]++
 	case event.Fault != nil:
 		c.report.EventCounts["faults"]++
 	}

@@ -50,6 +50,8 @@ type history struct {
 	versionRises []observedChange
 	// leaveTimes has the first time at which anyone saw that a member had left.
 	leaveTimes map[uint32]time.Duration
+	// rosters has the members of each version that the reads and changes determine, if the room has viewers.
+	rosters map[uint64]map[uint32]record.Member
 }
 
 func (r *room) buildHistories() []*history {
@@ -61,6 +63,7 @@ func (r *room) buildHistories() []*history {
 		}
 	}
 	for _, h := range histories {
+		h.rosters = map[uint64]map[uint32]record.Member{}
 		h.room, h.changes, h.leaveTimes = r, map[uint64]observedChange{}, map[uint32]time.Duration{}
 	}
 	index := 0
@@ -124,6 +127,11 @@ func (h *history) addSnapshot(event *record.Event, version uint64, members []rec
 // addChanges checks that everyone sees the same change under a version.
 func (h *history) addChanges(event *record.Event, changes []record.Change) {
 	for _, change := range changes {
+		// A client sees a promotion or demotion as a join or leave. checkViews checks those.
+		if event.Call == nil && record.IsViewer(change.Member.Identity) && (change.Kind == "join" || change.Reason == "audience") {
+			h.addVersion(event.Time, change.Version)
+			continue
+		}
 		known, isKnown := h.changes[change.Version]
 		if isKnown {
 			h.expect(RosterOrder, event.Time, known.Change == change, "one version is both %+v and %+v", known.Change, change)

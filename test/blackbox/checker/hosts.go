@@ -24,8 +24,11 @@ func listMemberSettings(member record.Member) map[string]any {
 	}
 }
 
-func listRoomSettings(state record.RoomState) map[string]any {
-	return map[string]any{"locked": state.IsLocked, "waitingRoom": state.HasWaitingRoom, "attributes": state.Attributes}
+func listRoomSettings(state record.RoomState, members []record.Member) map[string]any {
+	return map[string]any{
+		"locked": state.IsLocked, "waitingRoom": state.HasWaitingRoom, "attributes": state.Attributes,
+		"recording": slices.ContainsFunc(members, func(member record.Member) bool { return member.Identity == record.RecorderIdentity }),
+	}
 }
 
 // getEffect returns the name of the setting that command changes, and its new value.
@@ -44,6 +47,8 @@ func getEffect(command *record.Command) (name string, value any) {
 			return "host", action == "promote"
 		}
 		return "demoted", action == "demote"
+	case "start-recording", "stop-recording":
+		return "recording", action == "start-recording"
 	case "admit":
 		return "admitted", true
 	default:
@@ -69,7 +74,7 @@ func (r *room) collectWrites() {
 	}
 	for _, event := range r.events {
 		switch {
-		case event.Call != nil && event.Call.Command != nil:
+		case event.Call != nil && event.Call.Command != nil && event.Call.Status != 409:
 			if added := addWrite(event.Call.Command, "", event.Call.StartTime); event.Call.Status/100 == 2 {
 				added.endTime, added.isEnforced = event.Time, event.Call.Reply.IsEnforced
 			}
@@ -81,6 +86,8 @@ func (r *room) collectWrites() {
 			result := event.Received.CommandResult
 			if known := commands[commandID{event.Session, result.Sequence}]; result.Error == nil && known.endTime == never {
 				known.endTime, known.isEnforced = event.Time, result.IsEnforced
+			} else if result.Error != nil && result.Error.Code == "no-recorder" && known.endTime == never {
+				known.startTime = never // A refused start has no effect.
 			}
 		}
 	}
@@ -129,10 +136,11 @@ func (h *history) checkSettings() {
 			}
 		}
 		if roster.state != nil && len(roster.members) > 0 {
-			checkValues("", listRoomSettings(*roster.state), listRoomSettings(record.RoomState{}))
+			checkValues("", listRoomSettings(*roster.state, roster.members), listRoomSettings(record.RoomState{}, nil))
 		}
 		for _, member := range roster.members {
 			initial := record.Member{IsHost: member.Identity == record.HostIdentity}
+			initial.MissingRights.CanPublish = record.IsViewer(member.Identity) || member.Identity == record.RecorderIdentity
 			// A waiting guest has no rights yet.
 			if !member.IsWaiting {
 				checkValues(member.Identity, listMemberSettings(member), listMemberSettings(initial))
@@ -171,7 +179,7 @@ func (h *history) checkBlocks() {
 	}
 }
 
-// checkAdmission: a lock refuses exactly the new identities, and a waiting room makes exactly those wait.
+// checkAdmission: a lock refuses exactly the new identities, and a waiting room or mustWait makes exactly those wait.
 func (h *history) checkAdmission(s *session) {
 	isExempt := s.identity == record.HostIdentity || slices.ContainsFunc(h.listSessions(s.identity), func(other *session) bool {
 		return other.admissionTime < s.startTime
@@ -189,7 +197,11 @@ func (h *history) checkAdmission(s *session) {
 			h.expect(Admission, event.Time, event.Time < s.joinTime && mayBe("locked", true, event.Time), "%s got %+v", s, refusal)
 		case event.Time == s.joinTime:
 			h.expect(Admission, event.Time, mayBe("locked", false, event.Time), "%s joined a locked room", s)
-			h.expect(Admission, event.Time, mayBe("waitingRoom", s.hasWaited(), event.Time),
+			isExpected := mayBe("waitingRoom", s.hasWaited(), event.Time)
+			if record.MustWait(s.identity) && !isExempt {
+				isExpected = s.hasWaited()
+			}
+			h.expect(Admission, event.Time, isExpected,
 				"%s joined with waiting: %t", s, s.hasWaited())
 		}
 	}

@@ -27,7 +27,7 @@ func (h *history) checkJoins() {
 	}
 	joinCounts := map[string]int{}
 	for _, change := range h.changes {
-		if identity := change.Member.Identity; change.Kind == "join" {
+		if identity := change.Member.Identity; change.Kind == "join" && identity != record.RecorderIdentity {
 			joinCounts[identity]++
 			h.expect(JoinUniqueness, change.time, joinCounts[identity] <= len(h.listSessions(identity)),
 				"%q has more members than joins", identity)
@@ -51,6 +51,9 @@ func (h *history) checkDurability() {
 		for _, s := range h.sessions {
 			leaveVersion, hasLeft := leaveVersions[s.memberID]
 			if s.joinTime > roster.requestTime || s.joinTime < h.startTime || hasLeft && leaveVersion <= roster.version {
+				continue
+			}
+			if record.IsViewer(s.identity) && roster.event.Call == nil {
 				continue
 			}
 			// Nobody may have seen the change of a leave just before every copy was destroyed.

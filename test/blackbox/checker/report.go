@@ -37,6 +37,9 @@ const (
 	SettingDurability Promise = "setting durability"
 	Admission         Promise = "admission"
 	GuestIsolation    Promise = "guest isolation"
+	AudienceView      Promise = "audience view"
+	RecordingNotice   Promise = "recording notice"
+	RecordingContent  Promise = "recording content"
 	AudioDelivery     Promise = "audio delivery"
 	Progress          Promise = "progress"
 )

@@ -16,6 +16,7 @@ func (h *history) checkRoster() {
 	h.checkReplay()
 	h.checkFreshness()
 	h.checkUpdates()
+	h.checkViews()
 }
 
 // checkReplay: the changes lead from each snapshot to the next. The check restarts after a version that nobody saw.
@@ -23,7 +24,10 @@ func (h *history) checkReplay() {
 	snapshots := map[uint64][]snapshot{}
 	versions := slices.Collect(maps.Keys(h.changes))
 	for _, s := range h.snapshots {
-		snapshots[s.version], versions = append(snapshots[s.version], s), append(versions, s.version)
+		// A client's snapshot lacks the audience.
+		if !h.hasViewers || s.event.Call != nil {
+			snapshots[s.version], versions = append(snapshots[s.version], s), append(versions, s.version)
+		}
 	}
 	slices.Sort(versions)
 	var members map[uint32]record.Member
@@ -54,6 +58,9 @@ func (h *history) checkReplay() {
 			}
 			members = actual
 		}
+		if h.hasViewers && members != nil {
+			h.rosters[version] = maps.Clone(members)
+		}
 	}
 }
 
@@ -61,7 +68,7 @@ func (h *history) checkReplay() {
 // is left to see the timeout of one that has vanished, or that a backup has revived.
 func (h *history) checkUnseenLeaves(members map[uint32]record.Member, instant time.Duration) {
 	for _, member := range members {
-		h.expect(RosterOrder, instant, slices.ContainsFunc(h.listSessions(member.Identity), func(s *session) bool {
+		h.expect(RosterOrder, instant, member.Identity == record.RecorderIdentity || slices.ContainsFunc(h.listSessions(member.Identity), func(s *session) bool {
 			return s.memberID == member.ID && h.findLeaveCause(s, instant)
 		}), "the room is not found, although %+v had no cause to leave", member)
 	}
@@ -91,7 +98,7 @@ func (h *history) checkFreshness() {
 					versions[s.name] = change.Version
 				}
 			}
-		case event.IsSettled:
+		case event.IsSettled && !h.hasViewers:
 			expected := h.getKnownVersion(event.Time - convergenceTime)
 			h.expect(RosterFreshness, event.Time, versions[s.name] >= expected, "%s stays at version %d, expected %d",
 				s, versions[s.name], expected)

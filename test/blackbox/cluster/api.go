@@ -19,11 +19,14 @@ var HTTPClient = &http.Client{Timeout: 12 * time.Second, Transport: &http.Transp
 // GetSignallingAddress returns the address at which a gateway serves clients and the server API.
 func (p *Process) GetSignallingAddress() string { return p.IP + ":7880" }
 
-// SignAccessToken issues a token with every right, and for record.HostIdentity with that of a host.
+// SignAccessToken issues a token with the rights and claims that package record defines for identity.
 func (c *Cluster) SignAccessToken(room, identity string) string {
 	return c.signToken(jwt.MapClaims{
 		"aud": "steadycall:access", "sub": identity, "room": room,
-		"rights": map[string]bool{"publish": true, "subscribe": true, "data": true, "host": identity == record.HostIdentity},
+		"audienceMember": record.IsViewer(identity), "mustWait": record.MustWait(identity),
+		"rights": map[string]bool{
+			"publish": !record.IsViewer(identity), "subscribe": true, "data": true, "host": identity == record.HostIdentity,
+		},
 	})
 }
 

@@ -28,6 +28,8 @@ type Options struct {
 	// Directory receives the secrets, disks and logs.
 	Directory                           string
 	StoreCount, GatewayCount, NodeCount int
+	// HasRegions makes each zone a region of two zones, so that the faults of a zone are those of a region.
+	HasRegions bool
 	// Flags are passed to every server process.
 	Flags []string
 }
@@ -74,6 +76,12 @@ func (c *Cluster) addProcesses(role string, subnet, count int) (processes []*Pro
 			Name: fmt.Sprint(role, index+1), IP: fmt.Sprintf("10.88.%d.%d", subnet, index+1),
 			role: role, zone: fmt.Sprint("zone", index%zoneCount+1),
 		}
+		process.locationFlags = []string{"--node.zone=" + process.zone}
+		if c.options.HasRegions {
+			process.locationFlags = []string{
+				"--node.region=" + process.zone, fmt.Sprintf("--node.zone=%s-%d", process.zone, index/zoneCount%2),
+			}
+		}
 		runShell(`ip netns add %[1]s; ip link add name %[1]s type veth peer name eth0 netns %[1]s
 			ip addr add %[3]s/32 dev %[1]s; ip link set dev %[1]s up; ip route add %[2]s/32 dev %[1]s
 			ip -n %[1]s link set lo up; ip -n %[1]s addr add %[2]s/32 dev eth0; ip -n %[1]s link set eth0 up
@@ -102,7 +110,7 @@ func (c *Cluster) listStoreFlags() []string {
 
 func (c *Cluster) listFlags(process *Process) []string {
 	flags := append(c.listStoreFlags(), "--secrets.token-key-files="+c.getPath("secrets/token-1.key"),
-		"--node.name="+process.Name, "--node.ip="+process.IP, "--node.zone="+process.zone,
+		"--node.name="+process.Name, "--node.ip="+process.IP,
 		fmt.Sprintf("--%s.monitoring-listen=%s", process.role, process.getMonitoringAddress()))
 	switch process.role {
 	case "store":
@@ -114,7 +122,7 @@ func (c *Cluster) listFlags(process *Process) []string {
 	if c.hasData && process.role != "store" {
 		flags = append(flags, "--store.expects-data=true")
 	}
-	return append(flags, c.options.Flags...)
+	return slices.Concat(flags, process.locationFlags, c.options.Flags)
 }
 
 // runCommand panics if the command fails: the harness cannot go on without its network or disks.

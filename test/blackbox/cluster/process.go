@@ -18,8 +18,9 @@ const readinessTimeout = 90 * time.Second
 
 // Process is one server, through its restarts.
 type Process struct {
-	Name, IP   string
-	role, zone string
+	Name, IP      string
+	role, zone    string
+	locationFlags []string
 
 	mutex sync.Mutex
 	// command is nil while the process does not run.

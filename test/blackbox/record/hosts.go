@@ -4,8 +4,22 @@ import "strings"
 
 // The types of this file follow docs/hosts.md.
 
-// HostIdentity is the only one whose tokens have the host right.
-const HostIdentity = "host"
+const (
+	// HostIdentity is the only one whose tokens have the host right.
+	HostIdentity = "host"
+	// RecorderIdentity is in a room's roster while it is recorded.
+	RecorderIdentity = "steadycall:recorder"
+	// ViewerPrefix starts the identities whose tokens have the claim audienceMember.
+	ViewerPrefix = "viewer "
+	// GuestPrefix starts the identities whose tokens have the claim mustWait.
+	GuestPrefix = "guest "
+)
+
+// IsViewer reports whether identity has ViewerPrefix.
+func IsViewer(identity string) bool { return strings.HasPrefix(identity, ViewerPrefix) }
+
+// MustWait reports whether identity has GuestPrefix.
+func MustWait(identity string) bool { return strings.HasPrefix(identity, GuestPrefix) }
 
 // Rights has those that the workload changes.
 type Rights struct {

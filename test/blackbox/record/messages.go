@@ -19,6 +19,7 @@ type Member struct {
 	IsHost         bool       `json:"host,omitempty"`
 	MissingRights  Rights     `json:"missingRights,omitzero"`
 	IsWaiting      bool       `json:"waiting,omitempty"`
+	IsAudience     bool       `json:"audience,omitempty"`
 	BlockedSources Publishing `json:"blockedSources,omitzero"`
 	HandVersion    uint64     `json:"handVersion,omitempty"`
 	Attributes     Attributes `json:"attributes,omitzero"`
@@ -89,6 +90,7 @@ func (d *Data) IsReliable() bool { return d.Reliable == nil || *d.Reliable }
 
 // Sync asks for the changes after a version.
 type Sync struct {
+	AcceptsRange  bool   `json:"acceptsRange,omitempty"`
 	RosterVersion uint64 `json:"rosterVersion"`
 }
 
@@ -115,6 +117,7 @@ type ServerMessage struct {
 	Heartbeat     *Heartbeat     `json:"heartbeat,omitempty"`
 	Error         *Error         `json:"error,omitempty"`
 	CommandResult *CommandResult `json:"commandResult,omitempty"`
+	Audience      *Audience      `json:"audience,omitempty"`
 	Speakers      *struct{}      `json:"speakers,omitempty"`
 	Reactions     *struct{}      `json:"reactions,omitempty"`
 }
@@ -127,6 +130,7 @@ type Joined struct {
 	RosterVersion  uint64    `json:"rosterVersion"`
 	Members        []Member  `json:"members,omitempty"`
 	RoomState      RoomState `json:"roomState,omitzero"`
+	Audience       Audience  `json:"audience,omitzero"`
 	IsReset        bool      `json:"reset,omitempty"`
 	IsProvisional  bool      `json:"provisional,omitempty"`
 	IsConfirmation bool      `json:"confirmation,omitempty"`
@@ -135,6 +139,22 @@ type Joined struct {
 // Roster carries roster changes.
 type Roster struct {
 	Changes []Change `json:"changes"`
+	Range   Range    `json:"range,omitzero"`
+}
+
+// Range covers the versions that Roster.Changes omits, because they concern only the audience.
+type Range struct {
+	After   uint64 `json:"after"`
+	Through uint64 `json:"through"`
+}
+
+// Covers reports whether a client at version can apply the changes despite their gaps.
+func (r Range) Covers(version uint64) bool { return r.After <= version && version < r.Through }
+
+// Audience counts the viewers.
+type Audience struct {
+	Count       int `json:"count"`
+	RaisedHands int `json:"raisedHands"`
 }
 
 // Ack acknowledges an update or a leave.

@@ -4,6 +4,7 @@ package record
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -32,6 +33,8 @@ type Event struct {
 	Call     *Call          `json:"call,omitempty"`
 	Webhook  *Webhook       `json:"webhook,omitempty"`
 	Fault    *Fault         `json:"fault,omitempty"`
+	// Recording is dated at its start. The frames in its files are Audio events of RecorderIdentity, dated at their send times.
+	Recording *Recording `json:"recording,omitempty"`
 	// IsAbandoned marks a client that stops without a leave.
 	IsAbandoned bool `json:"abandoned,omitempty"`
 	// IsSettled marks a client that has stayed connected until all faults and messages have ended.
@@ -44,6 +47,13 @@ type Event struct {
 type Audio struct {
 	Speaker  uint32        `json:"speaker"`
 	SendTime time.Duration `json:"sendTime"`
+}
+
+// Recording is the manifest of one recording.
+type Recording struct {
+	Status string `json:"status"`
+	// Gaps has the start and end time of each interruption, and of each loss in a track.
+	Gaps [][2]time.Duration `json:"gaps,omitempty"`
 }
 
 // Call is a request of the server API, which ends at the event's time. Mutes turn off the microphone.
@@ -104,12 +114,23 @@ func NewRecorder() *Recorder { return &Recorder{startTime: time.Now()} }
 // ReadClock returns the time since the start of the run.
 func (r *Recorder) ReadClock() time.Duration { return time.Since(r.startTime) }
 
+// ConvertTime returns instant on the clock of the run.
+func (r *Recorder) ConvertTime(instant time.Time) time.Duration { return instant.Sub(r.startTime) }
+
 // AddEvent dates and appends event. The caller must not change what it points to afterwards.
 func (r *Recorder) AddEvent(event Event) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	event.Time = r.ReadClock()
 	r.events = append(r.events, &event)
+}
+
+// InsertEvents adds events that already have their times.
+func (r *Recorder) InsertEvents(events []*Event) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.events = append(r.events, events...)
+	slices.SortStableFunc(r.events, func(a, b *Event) int { return cmp.Compare(a.Time, b.Time) })
 }
 
 // ListEvents returns the events so far.

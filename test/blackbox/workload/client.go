@@ -258,9 +258,9 @@ func (c *signallingClient) handleMessage(message *record.ServerMessage) {
 	case message.Joined != nil:
 		c.handleJoined(message.Joined)
 	case message.Roster != nil:
-		c.handleChanges(message.Roster.Changes)
+		c.handleChanges(message.Roster)
 	case message.Heartbeat != nil && message.Heartbeat.RosterVersion > state.rosterVersion:
-		c.sendIfAttached(record.ClientMessage{Sync: &record.Sync{RosterVersion: state.rosterVersion}})
+		c.sendSync()
 	case message.Ack != nil && message.Ack.HasLeft:
 		c.handleLeave()
 	case message.Ack != nil && message.Ack.UpdateSequence > state.acknowledgedSequence:
@@ -313,14 +313,18 @@ func (c *signallingClient) handleJoined(joined *record.Joined) {
 	}
 }
 
-func (c *signallingClient) handleChanges(changes []record.Change) {
-	state := &c.state
-	for _, change := range changes {
+func (c *signallingClient) sendSync() {
+	c.sendIfAttached(record.ClientMessage{Sync: &record.Sync{RosterVersion: c.state.rosterVersion, AcceptsRange: true}})
+}
+
+func (c *signallingClient) handleChanges(roster *record.Roster) {
+	state, isCovered := &c.state, roster.Range.Covers(c.state.rosterVersion)
+	for _, change := range roster.Changes {
 		if change.Version <= state.rosterVersion {
 			continue
 		}
-		if change.Version > state.rosterVersion+1 {
-			c.sendIfAttached(record.ClientMessage{Sync: &record.Sync{RosterVersion: state.rosterVersion}})
+		if change.Version > state.rosterVersion+1 && !isCovered {
+			c.sendSync()
 			return
 		}
 		state.rosterVersion = change.Version
@@ -332,6 +336,9 @@ func (c *signallingClient) handleChanges(changes []record.Change) {
 			c.obeyMute()
 			c.sendApplied(false)
 		}
+	}
+	if isCovered {
+		state.rosterVersion = roster.Range.Through
 	}
 }
 

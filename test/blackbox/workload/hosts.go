@@ -28,13 +28,19 @@ type hostedMeeting struct {
 // runHostedMeeting keeps a talker and a chat running, so that a waiting guest has something to miss.
 func (w *Workload) runHostedMeeting(room string) {
 	m := &hostedMeeting{host: w.createClient(room, record.HostIdentity)}
+	earlyGuest := w.createClient(room, record.GuestPrefix+w.createIdentity())
+	hasEarlyGuest := drawChance(2) && earlyGuest.joinRoom()
 	if !m.host.joinRoom() {
+		earlyGuest.abandonSession()
 		return
+	}
+	if hasEarlyGuest {
+		m.admitGuest(earlyGuest)
 	}
 	talker := w.joinWithMedia(room, "talker-0")
 	steps := []func(){
 		m.changeRoom, m.changeRoom, m.changeRoom, m.changeGuest, m.changeGuest, m.changeGuest, m.changeGuest,
-		m.addGuest, m.addGuest, m.rejoinGuest, m.runMediaGuest,
+		m.addGuest, m.addGuest, m.rejoinGuest, m.changeRecording, m.runMediaGuest,
 	}
 	for count := 0; count < hostedStepCount && !w.isStopping() && !m.host.getState().hasEnded; count++ {
 		drawItem(steps)()
@@ -94,6 +100,10 @@ func (m *hostedMeeting) changeRoom() {
 	m.runCommand(command)
 }
 
+func (m *hostedMeeting) changeRecording() {
+	m.runCommand(record.Command{Action: drawItem([]string{"start-recording", "start-recording", "stop-recording"})})
+}
+
 func (m *hostedMeeting) createAttributes() record.Attributes {
 	return record.Attributes{Status: fmt.Sprint("é\"", m.host.serial.Add(1))}
 }
@@ -123,12 +133,15 @@ func (m *hostedMeeting) changeGuest() {
 	m.runCommand(command)
 }
 
-// addGuest lets a guest that must wait send a message, resume, and stay for a while before its admission.
 func (m *hostedMeeting) addGuest() {
-	guest := m.host.createClient(m.host.room, m.host.createIdentity())
-	if !guest.joinRoom() {
-		return
+	prefix := drawItem([]string{"", record.GuestPrefix, record.ViewerPrefix, record.ViewerPrefix})
+	if guest := m.host.createClient(m.host.room, prefix+m.host.createIdentity()); guest.joinRoom() {
+		m.admitGuest(guest)
 	}
+}
+
+// admitGuest lets a guest that must wait send a message, resume, and stay for a while before its admission.
+func (m *hostedMeeting) admitGuest(guest *signallingClient) {
 	if guest.getState().isWaiting {
 		for range 4 {
 			guest.runLocked(func(*clientState) { guest.sendUnreliable() })

@@ -36,6 +36,17 @@ func (w *Workload) runVisit(room string) {
 	}
 }
 
+func (w *Workload) runViewerVisit(room string) {
+	c := w.createClient(room, record.ViewerPrefix+w.createIdentity())
+	if !c.joinRoom() {
+		return
+	}
+	c.sendChat()
+	time.Sleep(drawDuration(2 * time.Second))
+	drawItem([]func(*signallingClient){visits[0], runRemoval, runReplacement, runStaleAttempt})(c)
+	c.leaveRoom()
+}
+
 // probeDeparture tries to return as a member who has left: by a resume at each gateway, and by the earlier join.
 func (c *signallingClient) probeDeparture() {
 	state := c.getState()

@@ -30,6 +30,8 @@ type roomPlan struct {
 	chatInterval time.Duration
 	// hasMedia adds two resident talkers and a visiting one, who together fill the three audio slots.
 	hasMedia bool
+	// viewerCount adds as many residents in the audience, and a visiting viewer for every five.
+	viewerCount int
 }
 
 // Workload is a running load.
@@ -56,16 +58,17 @@ func Start(servers *cluster.Cluster, recorder *record.Recorder, scale int) (*Wor
 	go func() { panic(http.Serve(listener, http.HandlerFunc(w.handleWebhook))) }()
 	for index := range scale {
 		for _, plan := range []roomPlan{
-			{fmt.Sprint("media-", index), 2, 2, time.Second, true},
-			{fmt.Sprint("other media-", index), 1, 1, time.Second, true},
-			{fmt.Sprint("chat/%2F é-", index), 5, 6, 200 * time.Millisecond, false},
-			{fmt.Sprint("large-", index), 55, 3, 10 * time.Second, false},
+			{fmt.Sprint("media-", index), 2, 2, time.Second, true, 0},
+			{fmt.Sprint("other media-", index), 1, 1, time.Second, true, 0},
+			{fmt.Sprint("chat/%2F é-", index), 5, 6, 200 * time.Millisecond, false, 0},
+			{fmt.Sprint("large-", index), 55, 3, 10 * time.Second, false, 0},
+			{fmt.Sprint("town hall-", index), 2, 1, 3 * time.Second, false, 15},
 		} {
 			w.TargetRooms = append(w.TargetRooms, plan.name)
 			w.startRoom(plan)
 		}
 		for quietIndex := range 12 {
-			w.startRoom(roomPlan{fmt.Sprint("quiet-", index, "-", quietIndex), 3, 0, 5 * time.Second, false})
+			w.startRoom(roomPlan{fmt.Sprint("quiet-", index, "-", quietIndex), 3, 0, 5 * time.Second, false, 0})
 		}
 		w.startRoom(roomPlan{name: fmt.Sprint("often empty-", index), visitorCount: 1})
 		w.repeatUntilStop(func() { w.runMeeting(w.addRoom(fmt.Sprint("meeting-", w.serial.Add(1)))) })
@@ -112,6 +115,12 @@ func (w *Workload) startRoom(plan roomPlan) {
 	w.addRoom(plan.name)
 	for index := range plan.residentCount {
 		w.repeatUntilStop(func() { w.runResident(plan, fmt.Sprint("resident-", index)) })
+	}
+	for index := range plan.viewerCount {
+		w.repeatUntilStop(func() { w.runResident(plan, fmt.Sprint(record.ViewerPrefix, index)) })
+	}
+	for range plan.viewerCount / 5 {
+		w.repeatUntilStop(func() { w.runViewerVisit(plan.name) })
 	}
 	for range plan.visitorCount {
 		w.repeatUntilStop(func() { w.runVisit(plan.name) })
