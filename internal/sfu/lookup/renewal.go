@@ -71,7 +71,8 @@ func (r *Renewer) Advance(now eventloop.RunningTime, node NodeState) {
 		operation = schema.NewPut(key, node.Incarnation)
 	}
 	r.isWriting, r.mayBeStored, r.writeTime = true, true, now
-	r.store.Execute(store.Transaction{Then: []store.Operation{operation}}, func(_ store.Result, err error) {
+	// The claims that a renewal prevents are urgent too.
+	r.store.Execute(store.Transaction{Then: []store.Operation{operation}, IsUrgent: true}, func(_ store.Result, err error) {
 		r.isWriting, r.mayBeStored = false, isServing || err != nil
 	})
 }

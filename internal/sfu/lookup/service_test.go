@@ -7,6 +7,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/media/profile"
@@ -73,6 +74,17 @@ func TestConcurrentRequestsShareOneClaim(t *testing.T) {
 	}
 }
 
+// backloggedStore is a client whose window is full.
+type backloggedStore struct{ memstore.Client }
+
+func (s backloggedStore) Execute(transaction store.Transaction, done func(store.Result, error)) {
+	delay := 5 * time.Second
+	if transaction.IsUrgent {
+		delay = 0
+	}
+	s.Loop.RunAfter(delay, func() { s.Client.Execute(transaction, done) })
+}
+
 func TestRoomOfASilentOwnerIsClaimedUnlessThatOwnerRenewsItsKey(t *testing.T) {
 	owner := roster.Grant{Address: "owner", Incarnation: 7, Epoch: 1}
 	for isRenewing, expected := range map[bool]string{true: "owner", false: "node"} {
@@ -80,7 +92,7 @@ func TestRoomOfASilentOwnerIsClaimedUnlessThatOwnerRenewsItsKey(t *testing.T) {
 		roster.ReadHeader(n, "room", func(header roster.Header, _ error) {
 			roster.Claim(n.Loop, n, header, owner, func(*roster.Writer, error) {})
 		})
-		renewer := lookup.NewRenewer(n, owner.Address)
+		renewer := lookup.NewRenewer(backloggedStore{n.Client}, owner.Address)
 		n.Loop.RunEvery(lookup.RenewalInterval/2, func() {
 			renewer.Advance(eventloop.RunningTime(n.Loop.Now()), lookup.NodeState{
 				Incarnation: 7, SeesPartition: isRenewing, IsServing: true,
