@@ -2,7 +2,7 @@
 /** @import * as Steadycall from '../../../web/sdk/index.js' */
 
 const form = document.forms[0];
-const [status, leaveButton, guests, tiles] = ['#status', '#leave', '#guests', '#tiles'].map(
+const [status, recording, leaveButton, guests, tiles] = ['#status', '#recording', '#leave', '#guests', '#tiles'].map(
   (selector) => /** @type {HTMLElement} */ (document.querySelector(selector)),
 );
 
@@ -36,10 +36,11 @@ async function joinRoom() {
   room.on('trackPublished', (track) => tiles.append(track.attach()));
   room.on('trackUnpublished', (track) => track.attachedElements.forEach((video) => video.remove()));
   room.on('waitingParticipantsChanged', () => showGuests(room));
+  room.on('recordingChanged', (isRecording) => (recording.hidden = !isRecording));
   room.on('disconnected', (reason) => {
     status.textContent = `The call has ended: ${reason}.`;
     guests.replaceChildren();
-    [form.hidden, leaveButton.hidden] = [false, true];
+    [form.hidden, leaveButton.hidden, recording.hidden] = [false, true, true];
   });
   await room.connect(gatewayUrl, token);
   leaveButton.hidden = false;
