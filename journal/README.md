@@ -155,7 +155,7 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [Reports about media that led to no change](media-leads.md)
 - [Verdicts on the failover faults recorded at 7f5a4ee](recorded-failover-faults.md)
 - [Tests replaced with the upgrade and the store clock](replaced-tests-answers.md)
-- [Browser tests that changed with the fallback stream](replaced-tests-browser.md)
+- [Replaced browser tests](replaced-tests-browser.md)
 - [Tests replaced when the store began to order data messages](replaced-tests-datalog.md)
 - [Tests replaced with exposure records](replaced-tests-enforcement.md)
 - [Tests replaced by generations and retirement](replaced-tests-generation.md)

@@ -4,7 +4,7 @@ import { mkdtempSync, rmSync, writeFileSync } from 'node:fs';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { test } from 'node:test';
-import { launchChromium } from './harness/browsers.js';
+import { launchChromium, openPage } from './harness/browsers.js';
 import { Cluster } from './harness/cluster.js';
 import { REPOSITORY_DIRECTORY, startProcess, waitUntil } from './harness/process.js';
 
@@ -37,7 +37,7 @@ test('the example application, from its tokens to its webhooks', async (context)
    * @param {string} expectedStatus
    */
   const joinRoom = async (name, password, expectedStatus) => {
-    const page = await (await browser.createBrowserContext()).newPage();
+    const page = await openPage(await browser.createBrowserContext());
     await page.goto(url);
     await page.type('[name=name]', name);
     await page.type('[name=password]', password);

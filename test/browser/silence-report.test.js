@@ -3,7 +3,7 @@ import { createHmac } from 'node:crypto';
 import { createSocket } from 'node:dgram';
 import { once } from 'node:events';
 import { test } from 'node:test';
-import { launchChromium, launchFirefox } from './harness/browsers.js';
+import { launchChromium, launchFirefox, openPage } from './harness/browsers.js';
 import { Cluster } from './harness/cluster.js';
 import { waitUntil } from './harness/process.js';
 
@@ -53,7 +53,7 @@ test('a report of silence is an ICE check that is signed for the node', async (c
       /** @type {Buffer[]} */
       const packets = [];
       socket.on('message', (packet) => packets.push(packet));
-      const page = await (await launchBrowser(subtest)).newPage();
+      const page = await openPage(await launchBrowser(subtest));
       await page.goto(`${cluster.gatewayUrls[0]}/sdk/index.js`);
       // A report may expire before a busy browser has sent it.
       const packet = await waitUntil('a report has arrived', async () => {

@@ -103,7 +103,8 @@ export class Client {
         .slice(-8)
         .map(({ time, name, detail }) => `${name} ${detail} ${Date.now() - time}`),
       tiles: probe.tiles,
-      frames: Object.entries(probe.frames).map(([tile, frames]) =>
+      downlinkBitrate: probe.downlinkBitrate,
+      frames: Object.entries(probe.frames).flatMap(([tile, frames]) =>
         frames.slice(-1).map(({ time, height }) => `${tile} ${height}p ${Date.now() - time}`),
       ),
     }));

@@ -18,6 +18,7 @@
  * @property {import('./stalls.js').Stall[]} stalls The late timers of the page, while it was visible.
  * @property {number[]} audioTimes When the playout of any audio slot was seen to advance.
  * @property {{memberId: number, source: string, slot: number, fallbackSlot?: number}[]} tiles The latest Slots message.
+ * @property {number} [downlinkBitrate] The node's estimate in that message.
  * @property {any} room The meeting page's Room.
  * @property {{time: number, name: string, detail: string}[]} events The room's events.
  * @property {Record<string, Frame[]>} frames The presented frames of each remote tile, by "identity/source".
@@ -88,7 +89,10 @@ export function installProbe({ camera, addresses, signallingDelayMs }) {
         event.stopImmediatePropagation();
         const data = typeof event.data === 'string' ? rewriteAddresses(event.data) : event.data;
         const deliverMessage = () => {
-          if (String(data).startsWith('{"slots"')) probe.tiles = JSON.parse(data).slots.tiles ?? [];
+          if (String(data).startsWith('{"slots"')) {
+            const { tiles, downlinkBitrate } = JSON.parse(data).slots;
+            Object.assign(probe, { tiles: tiles ?? [], downlinkBitrate });
+          }
           this.dispatchEvent(new MessageEvent('message', { data }));
         };
         runAfterDelay(() => runUnlessWithheld(String(data).startsWith('{"offer"'), deliverMessage));
