@@ -10,7 +10,7 @@ Three files at once on six busy cores, about a quarter of whose time was stolen,
 | A gap of 1,118 to 3,970 ms against the limit of 1,000 | Both second failures, `recovery`, `status-page`, `transports` |
 | A request that is due after 900 ms against the same limit. It took 974 ms in that run, and 1,067 in a later one. | Silent tabs |
 | A rejoin, a new session or a change of gateway that a starved page makes for good reason | `meeting`, `rejoin`, `sdk` (burst), `recovery` |
-| No node opened a section in time, so the second member took section 0, as designed | `sections` |
+| A node that has stalled for 150 ms opens no section, so the second member took section 0. Repeating the browser's join failed 12 times in a row: the browsers cause such stalls. | `sections` |
 | By reading: a token that expires while the page loads; a second kill that can precede the first takeover; track IDs as evidence of a change of slot, which a merged tile does not give | `recovery`, `second-failure`, `sdk` |
 
 None was a fault of the product. We infer the two original failures from the first two rows.
@@ -39,6 +39,6 @@ None was a fault of the product. We infer the two original failures from the fir
 
 ## Results
 
-RESULTS
+Pending.
 
 `test/web` needed no change. It also passes when the real clock runs 100 times as fast and jumps by up to 400 ms (without `package` and `rejoin-deadline`, which read no real clock).

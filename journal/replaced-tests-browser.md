@@ -39,7 +39,7 @@ test's process, from 2 s before the event. A *major stall* is 500 ms from 6 s be
 | `recovery.test.js`, gateway failure | Stops the first gateway. A frame plays 1 to 2 s later. | Stops the gateway that the guest uses. The frame is required unless there was a minor stall. The banner is recorded, so that it cannot be missed. |
 | `recovery.test.js`, token | The page loads and joins within the token's 8 s | The token is issued after the page has loaded. |
 | `call-records.test.js` | Exactly 1 takeover | More only if the call had a major stall |
-| `sections.test.js` | The second join opens a section | If it takes section 0, as it does when no node opens one in time, a major stall is required and the member joins again. |
+| `sections.test.js` | The second join opens a section | Members without media take the two sections before the browsers start, and the browsers replace them. The second repeats its join if it took section 0, as it does while the other nodes stall. The wait for two protected sections is unchanged. |
 | `sdk.test.js`, slots | Some tile's track ID changes | Each speaker's tile reaches the video slot of an audio slot, and some tile's slot number changes. A merged track keeps its ID in every slot. |
 | `meeting.test.js` | The layout fits within 3 s | It fits within the common timeout. |
 | Every wait | Times out after 30 s | After 120 s. Firefox took 20 s to start on the slow host. |

@@ -2,32 +2,38 @@ import { test } from 'node:test';
 import { launchChromium, launchFirefox, openPage } from './harness/browsers.js';
 import { Call } from './harness/call.js';
 import { Cluster } from './harness/cluster.js';
-import { assertCausedByStall, MAJOR_STALL } from './harness/stalls.js';
-import { Client } from './harness/client.js';
 import { waitUntil } from './harness/process.js';
+import { joinWithoutMedia } from './harness/signalling-member.js';
 
 // The cluster's nodes inherit it, and give each member a section of its own.
 process.env.TESTBED_SECTION_SIZE = '1';
 
-test('Firefox and Chromium in a room that spans nodes', async (context) => {
-  const call = new Call(await Cluster.start(context, '--sfus', '5'));
-  const { cluster, room } = call;
-  const [firefox, chromium] = [await launchFirefox(context), await launchChromium(context)];
-  const first = await call.addClient(firefox, 'firefox');
-  // A join takes section 0 if the other nodes or the store stall for so long that no further section opens.
-  await waitUntil('the second member has a section of its own', async () => {
-    const second = await Client.open(chromium, 'chromium', await cluster.fetchMeetingLink(room, 'chromium'));
-    const startTime = Date.now();
-    await second.join();
-    const countMembers = (/** @type {number} */ section) => cluster.countSectionMembers(room, section);
-    await waitUntil('both members have media', async () => (await countMembers(0)) + (await countMembers(1)) >= 2);
-    if (await countMembers(1)) return call.clients.push(second);
-    await assertCausedByStall([first, second], MAJOR_STALL, 'no section has opened', startTime, Date.now());
-    await second.page.evaluate(() => probe.room.disconnect());
-    await second.page.close();
-    await waitUntil('the second member has left', async () => (await countMembers(0)) === 1);
+/**
+ * Gives each of two identities a section, which its later join keeps. No section opens on a node that has recently
+ * stalled, so this precedes the start of the browsers, and repeats a join that has taken section 0.
+ * @param {import('./harness/process.js').Scope} scope
+ * @param {Call} call
+ * @param {string} firstIdentity
+ * @param {string} secondIdentity
+ */
+async function reserveSections(scope, { cluster, room }, firstIdentity, secondIdentity) {
+  const countMembers = (/** @type {number} */ section) => cluster.countSectionMembers(room, section);
+  await joinWithoutMedia(scope, cluster, room, firstIdentity);
+  await waitUntil(`${secondIdentity} has section 1`, async () => {
+    const send = await joinWithoutMedia(scope, cluster, room, secondIdentity);
+    if (await countMembers(1)) return true;
+    send({ leave: {} });
+    await waitUntil(`${secondIdentity} has left`, async () => (await countMembers(0)) === 1);
     return false;
   });
+}
+
+test('Firefox and Chromium in a room that spans nodes', async (context) => {
+  const call = new Call(await Cluster.start(context, '--sfus', '5'));
+  await reserveSections(context, call, 'firefox', 'chromium');
+  await call.addClient(await launchFirefox(context), 'firefox');
+  const chromium = await launchChromium(context);
+  await call.addClient(chromium, 'chromium');
 
   await context.test('decode each other', () => call.waitForMedia());
   await context.test('are shown on the status page with both owners', async () => {

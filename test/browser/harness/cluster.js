@@ -3,7 +3,7 @@ import { readFileSync } from 'node:fs';
 import { buildCommand, startProcess, waitUntil } from './process.js';
 
 /** @typedef {{name: string, role: string, region?: string, pid: number, address: string, statusUrl: string, logFile: string, url?: string, mediaAddress?: string}} ClusterProcess */
-/** @typedef {{Name: string, Section?: number, Epoch: number, ParticipantCount: number, MediaCount: number, ProtectedCount: number}} RoomStatus */
+/** @typedef {{Name: string, Section?: number, Epoch: number, ParticipantCount: number, ProtectedCount: number}} RoomStatus */
 
 const LOG_LINE_COUNT = 6;
 
@@ -130,14 +130,14 @@ export class Cluster {
   }
 
   /**
-   * Returns the number of a room's members with media in the section with index `section`.
+   * Returns the number of a room's members in the section with index `section`.
    * @param {string} room
    * @param {number} section
    */
   async countSectionMembers(room, section) {
     const nodes = this.processes.filter(({ role }) => role === 'sfu');
     const statuses = await Promise.all(nodes.map((node) => this.#fetchRoom(node, room, 'OwnedRooms', section)));
-    return Math.max(...statuses.map((status) => status?.MediaCount ?? 0));
+    return Math.max(...statuses.map((status) => status?.ParticipantCount ?? 0));
   }
 
   /**
