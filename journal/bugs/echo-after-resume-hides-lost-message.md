@@ -1,6 +1,6 @@
 # A lost message had no gap, because its echo followed the sender's resume
 
-**Found by** a fault search with a loss of the store in most schedules. It was the only wrong answer about data in about 7,000 of them.
+**Found by** a fault search with a loss of the store in most schedules. It occurred once in 8,000 of them.
 
 **Cause.** A sender's link is down, and it dials a further gateway. That `resume` has the index of the last message that it has seen. The earlier connection then delivers the echo of a later one, so the sender never repeats that message.
 Meanwhile the message is lost with the store and every holder. Only its sender's position could [reveal that](../messages-through-store-loss.md), and the new owner got the outdated one. A member who lacked the message had no `dataGap`.

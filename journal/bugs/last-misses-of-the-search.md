@@ -6,7 +6,7 @@ These findings of `search --requests`, with and without `--extended`, were trace
 
 | Seed | Cause | Result |
 |---|---|---|
-| 180000042 | A standby that had lost a room in a silence measured the clients of an owner beyond a partition. It compared its loss with that owner's last replica, and found a media fault in itself. | Fixed: a silent owner's rooms are not compared. `standby-compares-itself-with-silent-owner.yaml` |
+| 180000042 | A standby that had lost a room in a silence measured the clients of an owner beyond a partition. It compared its loss with that owner's last replica, and found a media fault in itself. | Fixed: a replica whose owner is silent, or has not refreshed it, is not compared. `standby-compares-itself-with-silent-owner.yaml` |
 | 190100749 | For 6 s the clients reached a standby and not the owner, so the finding was true. The last probe preceded the repair by 20 ms. The node then gave up its rooms, and had no client to test. | Open, as [the kind of 3258](open-search-findings.md#a-repaired-node-without-test-clients). The fault expires after 60 s. |
 
 ## Promise 3
