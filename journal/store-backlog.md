@@ -24,7 +24,7 @@ etcd 3.7 has no usable flow control here. Its limits are constants: 512 messages
 
 1. **A slow write waits** while its member answers other requests in the same term. A silent member is asked for a read. A write fails after the usual timeout if the member stays silent, and earlier if the term changes.
 2. **Each client has a window of bytes in flight,** which follows Little's law toward three quarters of the timeout. The excess waits in the client for up to 10 s, where an expiry costs the store nothing.
-3. **The claim of a room with members** goes to the head of that queue, and may exceed the window by 8 KB.
+3. **The claim of a room with members** goes to the head of that queue, and may exceed the window by 8 KB. So does the renewal that prevents such a claim during a partition.
 4. **Members 25 ms or more apart compress their Raft streams.** Go's HTTP client, with which etcd reads a stream, already asks for gzip. The member now serves the Raft port itself, since etcd's server has no hook.
 
 ## Figures

@@ -198,3 +198,49 @@ The black box now runs that fault on real processes. The review of the [data gap
 
 **Fuzzing,** 75 to 90 s each on one busy core, found nothing: attributes, partial answers, a host's messages (only 7,600 inputs), client and server messages, the uplink, the relay's messages and a worker's datagrams.
 `FuzzDecodeServerMessage` and `FuzzUplink` ended with "context deadline exceeded" at their time limit, and saved no input.
+
+# Review of the changes since f7789c7c
+
+A fifth reviewer, who wrote none of them, read each hunk that removes or changes a line of an existing test, checker, scenario, simulator or synthetic client, up to commit 99e921cc.
+Its own change of the renewal, and of that test, has had no second reader.
+
+## Eased, and not restored
+
+Two mutations of the JavaScript SDK ran on three busy cores.
+
+| Change | Verdict |
+|---|---|
+| A major stall excuses a takeover that restores no media ([the list](replaced-tests-browser.md#for-a-slow-host)) | **An SDK that ignores its standbys passed `status-page.test.js` in two of three runs,** with gaps of 15 to 17 s. The third had 453 ms of stalls, and failed. `test/web` fails on that mutation on any host, but only a quiet host proves the takeover in real browsers. Run the stage there with `CHECK_SPEED_GOALS=1` before a release. |
+| A minor stall excuses the limits of 1 and 3 s | 50 ms of late timers excuse a gap of any length. A busy host checks promise 3's times only in virtual time. |
+| The rejoin's delay counts timers | With an audio timeout of 1,200 ms in place of 900, the listeners' test passed, at 850 and 900 ms of timers and 1,057 and 1,059 ms of real time. The old one would have failed. 15 tests of `rejoin-deadline.test.js` do. |
+| A stall excuses a second peer connection, a needless rejoin or takeover, and a second without video | Easier on a busy host. A stall that the page itself causes counts too. |
+| Waits of 120 s, the layout's 3 s, the recovery's 6 s | They no longer find a slow result. They still find a wait without end. |
+| `sections.test.js` repeats a join that took section 0 | A section that opens only sometimes now passes. |
+| Most browser tests have one store member | Those that fail the store keep three. |
+| `getVerdictError`, and the smoke run's quality | A generator that falls behind fails no test, and then nothing requires the quality in real time. A violation or another cause of an invalid run changes the error's text, and still fails. |
+| The simulated client races its redial after a silent gateway | It follows both SDKs (f0d8d2a6). Figures for the loss of a region before and after it do not compare. |
+| A room of over 500 members is simulated in shards | A datagram between nodes can wait for the next window, and the random draws differ. Its figures do not compare with earlier ones. |
+
+No real-time limit was restored, since a slow host could miss each one.
+
+## Accepted
+
+| Change | Reason |
+|---|---|
+| Offers and rejoin requests are withheld during a takeover; the slots in `sdk.test.js`; the order of the second failure | Each is stricter. |
+| The simulator's checker maps a promotion to an update | `checkView` requires the exact form for each viewer, and a change of role needs a request. |
+| The black box exempts viewers' rooms from the replay of clients' snapshots and from the version's freshness | `checkViews` compares those clients' members and counts instead. Other rooms keep the old checks. |
+| The black box compares no webhook with changes from before a loss of everything | Versions can repeat after it. |
+| The black box accepts `no-recorder`, and the recorder's entry without a session | Only for that refusal and that identity. `checkRecordings` covers them. |
+| `listCommands` omits the recording's two actions | `recording_test.go` checks their rights, repetition and failures. |
+| `index-repeats-after-rollback-without-survivors.yaml` is deleted | `index-repeats-after-unwitnessed-rollback.yaml` differs only in `section_size`, and stays open. |
+
+## The product's changes since d93dedd9
+
+| Area | Result |
+|---|---|
+| Slow writes | **Fixed:** a node's renewal waited behind its other writes, while the claim that it prevents was urgent. A partition during a backlog could then move a healthy owner's rooms. The test models the queue; no real cluster showed it. Roster, registry and clock writes have conditions, so a late one overwrites nothing. |
+| The Raft port | No test checked its authentication; `TestRaftPortAcceptsOnlyTheClustersStoreCertificate` now does, and fails without the role's name or TLS 1.3. The port decompresses nothing. `TestStoreSurvivesOutagesDuringAnUpgrade` passes against 59a92dc7, in one region and so without compression. |
+| Reports of silence | A report needs the session's password, two sessions, half of the owner's clients and a silent region. One client cannot move a room whose owner answers. |
+| Recording | The example's page did not show a recording, and now does. That was checked once in Chromium, and has no test. |
+| Early joins in sections, `mustWait`, the refusal of messages, 9728979a, 5135e56f, 4f2bd2fb | Read, without a finding. |
