@@ -32,7 +32,23 @@ The standby tells its peers, because clients that have media again report to no 
 
 **Most clients still restart ICE, and two thirds would with no wait at all.** The standby needs 0.4 s to suspect an owner in another region. Its nomination, the client's packets and its first beacon then each cross the regions,
 and the client's deadline is 900 ms from the last capture. That restart keeps the keys and interrupts nothing, and the new owner would start one anyway to add its standbys.
-Seed 3 had one gap of 3.0 s, in a section whose members had joined within 3 s of the loss. It was not traced.
+
+## Under load
+
+`load scenarios/region-loss.yaml --duration 80s --seed 7431`, a new seed, 849 participants on 32 AMD EPYC vCPUs. **One run of each**, both valid and without a violation. The later commit also has other work of the same period.
+
+| | d93dedd9 | c6d48e06 |
+|---|---|---|
+| Audio gap: p50, p99 | 1,372, 1,654 ms | 770, **1,719 ms** |
+| Video gap: p50, p99 | 1,740, 2,102 ms | 886, 2,008 ms |
+| Affected that restart ICE | 199 of 208 | 183 of 205 |
+| New sessions, needless takeovers | 0, 0 | 0, 0 |
+| Joins of 45 to 55 s at p99: acknowledgement, first audio | 5.8, 7.3 s | 3.6, 3.5 s |
+| Joins of 60 to 70 s, first audio at p99 | 2.6 s | 2.5 s |
+
+**The goal of 1.5 s at p99 is still missed, by the members who have just joined.** The loss falls in a surge. A session gets its standbys by an ICE restart after its handshake, so these members have no path to the new owner, and need another gateway first.
+That run did not list them. In four seeds of `sim` with the same surge and no video, 9 of 497 affected members had a gap over 1.5 s, and each had been admitted 0.1 to 1.2 s before the loss. One other had 1.4 s, and the rest under 1.25 s.
+The next step is to offer the far standby sooner, or to dial at 300 ms while no standby is reachable.
 
 ## Slow joins
 
@@ -58,4 +74,10 @@ The scenario above with `isolate-peers` for 25 s, seeds 1 to 4, had three of the
 
 The quicker refusals made the first cause more frequent, with five in the same seeds, until it was fixed. Two of the four seeds still have one audio gap of about 4 s, which is not traced.
 
+One run of `load` at c6d48e06, with `isolate-peers` for 60 s, seed 7431 and 135 s, had no violation, needless takeover or new session. Of 208 affected members 26 restarted ICE, and the longest gaps were 0.9 s for audio and 1.3 s for video.
+Joins 10 to 20 s into the partition had audio after 2.9 s at p99. **The run is invalid: 3 of 849 were still not admitted 25 s after the repair.** That is not traced.
+`sim` has never shown it. Of three small runs of `load` on four cores, it occurred only in one whose generator fell 8 s behind. That run also had violations of the bitrate and dropped calls. The generator fell behind in a second one too, and both had needless takeovers.
+
 `search --spread --regions --requests` passed seeds 205000001 to 205000120 with the reports, and 205000121 to 205000320 with every change.
+Of 200 with `--regions --requests`, seed 205000340 ended with a standby that reached no client. It also does so without the fixes for joins and partitions, and passes at d93dedd9 and on later code. It is not traced.
+Of 200 with `--spread --requests --extended`, seed 205000646 misses promise 3 by 0.8 s for a paused tile, as it does at d93dedd9.

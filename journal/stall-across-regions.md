@@ -48,6 +48,20 @@ A staged replacement is left out, since a roster holds an identity once. Serving
 
 The remaining 244 ms are the path to the new sender, its handshake and the path back. Within a region the same steps end under the 200 ms from which a gap counts.
 
+## Under load
+
+`load scenarios/global-peak.yaml --duration 170s --seed 7431`, a new seed, 870 participants on 32 AMD EPYC vCPUs. **One run of each**, without a violation, and each waited about 2 minutes in all for the host's CPUs.
+The later commit also has other work of the same period, so the gain is not that of this entry, whose share is in the tiles' mean.
+
+| Stall, % | d93dedd9 | c6d48e06 |
+|---|---|---|
+| Worst 1% | 4.56 | **3.37** |
+| Of that: falls of the rate, tile starts, faults | 3.27, 0.33, 0.20 | 2.20, 0.39, 0.24 |
+| Mean, and that of tile starts | 0.50, 0.087 | 0.46, 0.077 |
+| Needless takeovers, not traced | 13 | 0 |
+
+The goal of 2.5% is missed. `sim scenarios/peak.yaml --scale 0.15 --duration 70s --seed 3` prints the same report before and after this change, and those of [the reports of silence](silence-reports.md).
+
 ## The large meeting
 
 Its miss is not caused by sections. `large-meeting.yaml` with 150 members, no faults, 60 s, seed 1:
