@@ -58,4 +58,6 @@ In 25 of 25 beeps the audio file was 0 to 47 ms later than the video file, with 
 
 On a tmpfs of 1.5 MB, the recorder ended after 10 s with the error and a complete manifest. Chromium and ffmpeg played and sought in those files, and in those of a killed recorder.
 
-docs/recording.md has the times. A start waits mostly for the next poll; a long poll would remove that.
+docs/recording.md has the times, from a quiet machine and not tuned on. A start waits mostly for the next poll; a long poll would remove that.
+The 32 videos of the large room take 1.3 s to begin, and that delay was not traced. At 29 Mbps the recorder used 10 to 15% of a core.
+No frame was further than 39 ms from its true capture time.

@@ -24,8 +24,11 @@ func BenchmarkRecording(b *testing.B) {
 			for index := range senderCount {
 				connectSpeaker(b, cluster, index, protocol.Publishing{Microphone: index < 8, Camera: true}, 900_000)
 			}
-			for range memberCount - senderCount {
-				members.addMember(b, cluster)
+			for index := range memberCount - senderCount {
+				// A gateway closes a connection that is silent for 15 s.
+				if members.addMember(b, cluster); index%50 == 0 {
+					members.sendFromAll(b, protocol.ClientMessage{Ping: &protocol.Ping{}})
+				}
 			}
 			recorder, api := startRecorderProcess(b, cluster), admin.Client{URL: cluster.GatewayURLs[0], Token: cluster.AdminToken}
 			callAPI := func(name string) {
