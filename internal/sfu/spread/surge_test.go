@@ -11,6 +11,8 @@ import (
 func TestSurgeInAnotherRegionFindsOpenSectionsThere(t *testing.T) {
 	t.Parallel()
 	const memberCount, startupCount, roundTrip = 400, 150, 100 * time.Millisecond
+	// ackTimeout has no time for the further round trip of an opening.
+	const ackTimeout = roundTrip * 7 / 4
 	c := controltest.New(t, controltest.Options{
 		NodeCount: 24, MaxParticipants: 160, Regions: []string{"us", "eu"},
 		RegionRoundTrips: map[[2]string]time.Duration{{"us", "eu"}: roundTrip},
@@ -27,9 +29,9 @@ func TestSurgeInAnotherRegionFindsOpenSectionsThere(t *testing.T) {
 	for index := range memberCount {
 		added := addClient("eu")
 		if clients = append(clients, added); index >= startupCount {
-			c.Loop.RunAfter(maxJoinRoundTrips*roundTrip, func() {
+			c.Loop.RunAfter(ackTimeout, func() {
 				if added.MemberID == 0 {
-					t.Errorf("join %d has no acknowledgement after %d round trips", index, maxJoinRoundTrips)
+					t.Errorf("join %d has no acknowledgement after %s", index, ackTimeout)
 				}
 			})
 		}
@@ -47,9 +49,6 @@ func TestSurgeInAnotherRegionFindsOpenSectionsThere(t *testing.T) {
 		t.Errorf("%d nodes serve the region's members, expected at least 8", len(memberCounts))
 	}
 }
-
-// maxJoinRoundTrips is too few for the opening of a section.
-const maxJoinRoundTrips = 2
 
 func TestSectionsOpenBeyondTheCellOfTheWriter(t *testing.T) {
 	t.Parallel()
