@@ -229,7 +229,9 @@ func inferLeave(join protocol.RosterChange, subject *Subject, reads []*rosterOpe
 	if subject != nil {
 		history := &subject.Record.History
 		earliestAt = min(history.LeaveRequestAt, subject.findEarliestLeaveTime())
-		if leave.Version, seenAt = history.LeaveVersion, history.LeaveAckAt; earliestAt == history.LeaveRequestAt {
+		// The leave of an earlier removal or end also acknowledges the request, and no other client sees one of the audience.
+		mayBeRemoved := subject.IsAudience && subject.findRequestTime(scenario.OperationRemove, scenario.OperationEnd) < earliestAt
+		if leave.Version, seenAt = history.LeaveVersion, history.LeaveAckAt; earliestAt == history.LeaveRequestAt && !mayBeRemoved {
 			leave.Reason = protocol.LeaveRequested
 		}
 	}
