@@ -52,15 +52,4 @@ The goal for the stall is 0.5%. Among 1,000, collapses of weak downlinks are 0.5
 The last run took 17 minutes and over 10 GB. In both of its violations a current SDK got a snapshot after fewer than 100 hidden changes. Every `sync` across such changes got one then,
 to save a capability flag, and I found no other path to it. A `sync` now says `acceptsRange`. The run was not repeated, and why those two clients synced is not traced.
 
-## What remains
-
-1. The violation, at db3da097: participant 1672 was shown a screen's keyframe captured at 22.795 s after a frame captured at 23.395 s, 2.8 s after the kill.
-   The same run passes with only f181d019 added, which fixes that rewind of a mirrored screen, and at c75fe0ea. Other seeds have not been run.
-2. Capacity at 10,000: 184 were refused, and good links had 68% quality. Sections open only on the writer's watched peers, 3 in each other region, which is the likely cause.
-   Then the whole scenario, and any run of it in `load`. 1,000 members take 7 minutes on one core. No run has killed the writer of 10,000.
-3. The stall, and the rejoins without a fault: 7 among 1,000, 6 among 2,500, and 81 among 10,000.
-4. The scenario has no chat, and the report has neither a message's delay nor a member's signalling. So those goals rest on the benchmark, and the media threads' CPU is not compared.
-5. A limit on the sum of a room's chat. Each member may send 50 messages a second, and each costs a delivery to every member.
-6. The fault search draws no audience, and the checker knows no promotion. `TestFaultsChangeNoViewOfAnAudience` covers both, and passes 40 seeds.
-7. A client's version stands still while only the audience changes. After 1,024 such changes, its next resume or takeover costs a snapshot of the listed members.
-8. `GET members` has no pages, and `GET rooms` no count of the audience.
+[The whole town hall](town-hall.md) continues this, and lists what remains.
