@@ -106,6 +106,7 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [A section in each region](regional-sections.md)
 - [What distance adds to the stall](stall-across-regions.md)
 - [An audience that other clients only count](audience.md)
+- [The whole town hall](town-hall.md)
 - [Rooms that span nodes: the control side](sections.md)
 - [The relay between sections](relay.md)
 - [Letting a room span nodes](room-sections.md) \*
