@@ -80,7 +80,9 @@ Seed 2217 of `--extended` showed one of the checker: it took a viewer's unlogged
 
 1. The stall, above. The whole scenario has not run with the wider cell.
 2. Rejoins without a fault: 5 among 1,000 and over 80 among 10,000. In the log they are ICE restarts on the same session. Those among 1,000 report silence, like [the collapses of any room](rejoin-margins.md).
-   Most among 10,000 report late video, and are not traced. In the first whole run, 150 members of one section also rejoined 1.5 s after its planned move off a crowded node.
+   Most among 10,000 report late video, and come in bursts, mostly in the newest sections. A copy with 600 members, three quarters on weak links, who join over 15 s on `{us: 4, eu: 4, in: 3}` without faults, has 24 in 60 s.
+   22 of those members joined between 8.9 and 11.2 s, on good links too, and rejoined 3.2 to 4.9 s later. So a first session's video watermark seems not to rise for a while. What holds it is not traced.
+   In the first whole run, 150 members of one section also rejoined 1.5 s after its planned move off a crowded node.
 3. Each new section makes its node a worse standby, so about 200 standbys are replaced during the joins. That stops with them.
 4. No run has killed the writer of 10,000, and none with packets has had chat among 10,000. A member's signalling at that size is known only from the benchmark.
 5. A client's version stands still while only the audience changes. After 1,024 such changes, its next resume or takeover costs a snapshot of the listed members.
