@@ -16,6 +16,10 @@ the machines' network keeps every path open up to that size, and the generators 
 
 After the run of 180: does TCP's loss-based congestion control limit a store that spans regions? Five store members, with signalling-only joins, answer that.
 
+Since the run of 180, the store has [flow control](store-backlog.md), and clients report silence to a standby in another region. After the loss of a region on separate machines,
+does the store now keep committing, are all rooms claimed, and how long does the takeover take? One machine cannot say: its emulated links have no congestion window, and it cannot carry 180 nodes with media.
+A repetition of the run of 180 with a new seed answers that. A smaller cluster would not have the backlog.
+
 ## Method
 
 [manual.md](manual.md#separate-machines) has the results. Each machine ran one process and injected its own faults from a fixed timeline, isolation by a packet filter on the product's ports.
