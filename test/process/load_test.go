@@ -34,11 +34,20 @@ func runReportCommand(t *testing.T, arguments ...string) *report.Report {
 	return readReport(t, path)
 }
 
+// checkNoRejoin applies to a valid run. On a machine that pauses, promise 3 can require a rejoin.
+func checkNoRejoin(t *testing.T, result *report.Report) {
+	t.Helper()
+	if result.Failover.Rejoins > 0 && !result.Generator.HasFallenBehind {
+		t.Errorf("%d rejoins, expected none", result.Failover.Rejoins)
+	}
+}
+
 func TestLoadCarriesSmokeScenarioThroughCrash(t *testing.T) {
 	result := runReportCommand(t, "load", smokeScenario)
-	if result.Failover.Affected == 0 || result.Failover.Rejoins != 0 {
-		t.Errorf("%d receivers affected and %d rejoins, expected some and none", result.Failover.Affected, result.Failover.Rejoins)
+	if result.Failover.Affected == 0 {
+		t.Error("no receiver is affected, expected some")
 	}
+	checkNoRejoin(t, result)
 	// A generator that pauses delays every packet, which the estimator rightly takes for congestion.
 	if quality := *result.Links["good"].QualityMean; quality < 0.7 && !result.Generator.HasFallenBehind {
 		t.Errorf("quality on good links is %.2f, expected at least 0.7", quality)

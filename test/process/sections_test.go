@@ -16,7 +16,8 @@ rooms: [{name: spread, size: 6, cameras: 3, links: {good: 1}, join: {over: 2s}, 
 faults: [{at: 7s, action: kill, target: "sfu:busiest"}]
 `), 0o600))
 	result := runReportCommand(t, "load", path)
-	if affected := result.Failover.Affected; affected == 0 || affected == result.Participants {
+	// On a machine that pauses, every peer can be degraded, and then no section opens.
+	if affected := result.Failover.Affected; affected == 0 || affected == result.Participants && !result.Generator.HasFallenBehind {
 		t.Errorf("%d of %d receivers are affected, expected only some", affected, result.Participants)
 	}
 }

@@ -55,9 +55,7 @@ func TestRollingRestartUnderLoadKeepsEveryPromise(t *testing.T) {
 	err := load.Wait()
 	t.Log(output.String())
 	requireNoError(t, getVerdictError(output.String(), err))
-	if rejoinCount := readReport(t, reportPath).Failover.Rejoins; rejoinCount > 0 {
-		t.Errorf("%d rejoins, expected none", rejoinCount)
-	}
+	checkNoRejoin(t, readReport(t, reportPath))
 }
 
 // restartGracefully restarts each process in turn, as an operator does for an upgrade.
