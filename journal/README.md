@@ -51,6 +51,7 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [The strict reading of promise 3](strict-failover-deadline.md)
 - [Smaller margins do not end the needless ICE restarts](rejoin-margins.md)
 - [The tail of the failover gap](failover-gaps.md) \*
+- [Media after a takeover, and what is left of the peak's worst 1%](takeover-resumption.md)
 - [A failure detector that load fools less](failure-detector.md) \*
 - [Nodes that run but serve badly](gray-failures.md) \*
 - [Why a busy node looked hung](cascades.md) \*
