@@ -1,5 +1,6 @@
 /** @import { Cluster } from './cluster.js' */
 /** @import { Scope } from './process.js' */
+import { randomUUID } from 'node:crypto';
 import { once } from 'node:events';
 import WebSocket from 'ws';
 
@@ -15,7 +16,7 @@ export async function joinWithoutMedia(scope, cluster, room, identity) {
   const socket = new WebSocket(`${cluster.processes.findLast(({ url }) => url)?.url}/v1/signal`);
   const send = (/** @type {object} */ message) => socket.send(JSON.stringify(message));
   await once(socket, 'open');
-  send({ join: { token, requestId: identity, attempt: 1, signallingOnly: true } });
+  send({ join: { token, requestId: randomUUID(), attempt: 1, signallingOnly: true } });
   const pingTimer = setInterval(() => send({ ping: {} }), 1000);
   socket.on('close', () => clearInterval(pingTimer));
   scope.after(() => socket.terminate());
