@@ -22,7 +22,7 @@ None was a fault of the product. We infer the two original failures from the fir
 | Higher limits, or retries | Rejected. No limit is safe on every host, and a higher one checks nothing on a fast one. |
 | Limits only with `CHECK_SPEED_GOALS` | Rejected alone: a takeover that fails and is repaired by a rejoin would pass everywhere. |
 | Subtract the measured stalls from the gap | Not built. A node lengthens its timeouts after a stall, so a gap can grow by more than the stall. |
-| **Withhold the offers and rejoin requests during a takeover** | Chosen. Media that returns then has come by the takeover, at any speed. |
+| **Withhold the offers and rejoin requests during a takeover** | Chosen. Media that returns then has come by the takeover. |
 | **Keep each limit, unless late timers show a stall** | Chosen. A quiet host enforces what it did before. A stall that the product causes in the page also counts as the host's. |
 | **Count the rejoin's delay in timers of the watchdog's own worker** | Chosen. Without stalls, 750 ms of timers took 836 ms, so that check alone allows about 10% more than the old one. |
 
@@ -39,6 +39,20 @@ None was a fault of the product. We infer the two original failures from the fir
 
 ## Results
 
-Pending.
+Three files run at once on six cores. A process with a high priority takes a share of each core, and all of them for 50 to 400 ms every few seconds.
+
+| Code | Share taken | Duration | Failed top-level tests |
+|---|---|---|---|
+| Before | None, but the machine's own host stole about a quarter | 637 s | 9 of 46 |
+| After | None; only the pauses | 204 s | 0 of 47 |
+| After | 30% | 461 s | 0 of 48; a 49th lacked an npm package in that checkout |
+| After, without the last change to `sections` | 45% | About 1,200 s | 4 of 47: `sections`, and three waits for an upper layer |
+
+The two tests of the original failure passed in each of these runs after the change, and in two more at 35%.
+
+**Open.** The waits for the 360p layer in `call`, `codecs` and `meeting` time out if the cores stay saturated for 120 s. Those tests then take over ten times their usual time. We did not find out whether the sender or the node holds the layer back.
+
+Two mutations test the checks. With the watchdog's timeout at 1,400 ms, the silent tabs fail. With an SDK that never applies a standby's offer, the takeover at first passed, because
+the lookback of 6 s included 553 ms of stalls from the joins. That check now looks back 2 s, and fails on quiet cores. On cores that stall, the mutation still passes after the 15 s, although no run above needed that excuse.
 
 `test/web` needed no change. It also passes when the real clock runs 100 times as fast and jumps by up to 400 ms (without `package` and `rejoin-deadline`, which read no real clock).

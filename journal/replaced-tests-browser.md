@@ -31,7 +31,7 @@ test's process, from 2 s before the event. A *major stall* is 500 ms from 6 s be
 
 | Test | Old assertion | New assertion |
 |---|---|---|
-| Every takeover (`Call.assertRecovery`) | Audio within 1 s, the video slot within 3 s | The new owner's media plays **while the page's offers and rejoin requests are withheld**, which the old one did not check. Only a major stall excuses that, after 15 s. The two limits hold unless there was a minor stall. |
+| Every takeover (`Call.assertRecovery`) | Audio within 1 s, the video slot within 3 s | The new owner's media plays **while the page's offers and rejoin requests are withheld**, which the old one did not check. Only 500 ms of stalls, from 2 s before the fault to 3 s after it, excuse that, after 15 s. The two limits hold unless there was a minor stall. |
 | `second-failure.test.js` | The second kill follows after 300 ms, and is assumed to precede the next offer. The same limits. | It follows after 300 ms, once the first takeover plays and the further standby has its replica. The offer is withheld, and in the second test discarded, so both titles are now enforced. Limits as above. |
 | `rejoin.test.js`, twice, and `recovery.test.js` | The request follows the fault within 1,000 ms | It follows the last packet, or the last speech or first packet of a new owner, by fewer than 20 timers of 50 ms. These run in the SDK's own worker, each followed by `getStats`. No stall excuses a miss. `test/web/rejoin-deadline.test.js` holds the same cases to 950 ms in virtual time. |
 | `Call.assertUninterrupted` | One peer connection, and no error | The same, unless a major stall precedes the replacement or the error `media-unreachable`. Any other error fails. |
@@ -41,6 +41,7 @@ test's process, from 2 s before the event. A *major stall* is 500 ms from 6 s be
 | `call-records.test.js` | Exactly 1 takeover | More only if the call had a major stall |
 | `sections.test.js` | The second join opens a section | Members without media take the two sections before the browsers start, and the browsers replace them. The second repeats its join if it took section 0, as it does while the other nodes stall. The wait for two protected sections is unchanged. |
 | `sdk.test.js`, slots | Some tile's track ID changes | Each speaker's tile reaches the video slot of an audio slot, and some tile's slot number changes. A merged track keeps its ID in every slot. |
+| Every cluster | Three store members | One, except in the two tests that fail the store |
 | `meeting.test.js` | The layout fits within 3 s | It fits within the common timeout. |
 | Every wait | Times out after 30 s | After 120 s. Firefox took 20 s to start on the slow host. |
 

@@ -127,7 +127,9 @@ export class Call {
     if (await Promise.race([gaps, sleep(TAKEOVER_TIMEOUT_MS, false, { ref: false })])) return gaps;
     gaps.catch(() => {}); // The assertion may end the test first.
     const message = `${name}: no takeover has restored the media; ${await client.describeState()}`;
-    await assertCausedByStall(this.clients, MAJOR_STALL, message, time, time + MAX_VIDEO_GAP_MS);
+    // A longer lookback would include the stalls of the joins.
+    const threshold = { ...MAJOR_STALL, lookbackMs: MINOR_STALL.lookbackMs };
+    await assertCausedByStall(this.clients, threshold, message, time, time + MAX_VIDEO_GAP_MS);
     await client.releaseNegotiation();
     return gaps;
   }
