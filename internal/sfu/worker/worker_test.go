@@ -238,6 +238,7 @@ func FuzzHandlePacket(f *testing.F) {
 	f.Add([]byte("\x81\xc9\x00\x01 an RTCP packet with a wrong tag"))
 	f.Add([]byte("\x16\x02 a DTLS record after the handshake"))
 	f.Add(slices.Clone(new(ice.Codec).EncodeRequest(ice.Request{LocalUsername: "client", RemoteUsername: "0000"})))
+	f.Add(slices.Clone(new(ice.Codec).EncodeRequest(ice.Request{LocalUsername: "client", RemoteUsername: "0000" + protocol.SilenceSuffix})))
 	call := startCall()
 	f.Fuzz(func(t *testing.T, packet []byte) {
 		before := call.owner.totals.PacketsOut

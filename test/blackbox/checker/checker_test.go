@@ -197,7 +197,7 @@ func isLeaveWebhook(event *record.Event) bool {
 }
 
 func TestRealRecordKeepsEveryPromise(t *testing.T) {
-	for _, name := range []string{mediaRecord, hostedRecord} {
+	for _, name := range []string{mediaRecord, hostedRecord, recordedRecord} {
 		if report := checker.CheckRecord(readRecord(t, name)); len(report.Violations) > 0 {
 			t.Fatal(name, report)
 		}
