@@ -91,7 +91,7 @@ func (h *history) addEvent(event *record.Event) {
 	switch message := event.Received; {
 	case event.Call != nil && event.Call.Operation == "members" && (event.Call.Status == 200 || event.Call.Status == 404):
 		reply := event.Call.Reply
-		if count := len(h.versionRises); event.Call.Status == 404 && count > 0 &&
+		if count := len(h.versionRises); event.Call.Status == 404 && h.getKnownVersion(event.Call.StartTime) > 0 &&
 			h.hasLossBetween(h.versionRises[count-1].time, event.Time) {
 			// Nothing copies an ended room anew, so its holders may all have ended before the loss. It must still be empty.
 			reply.RosterVersion = h.getKnownVersion(event.Time)

@@ -28,7 +28,9 @@ func (r *room) checkRecordings() {
 	for _, event := range r.events {
 		switch {
 		case event.Recording != nil:
-			r.expect(RecordingContent, event.Time, event.Recording.Status == "complete", "a recording is %q", event.Recording.Status)
+			isExpected := event.Recording.Status == "complete" ||
+				event.Recording.Status == "failed" && r.hasDestructionBetween(event.Time, event.Recording.EndTime)
+			r.expect(RecordingContent, event.Time, isExpected, "a recording is %q", event.Recording.Status)
 			gaps = append(gaps, event.Recording.Gaps...)
 		case event.Audio != nil && event.Identity == record.RecorderIdentity && !r.hasDestructionBetween(r.events[0].Time, event.Time):
 			frames = append(frames, event.Audio)

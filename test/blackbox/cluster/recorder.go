@@ -24,6 +24,7 @@ const recordedFrameInterval = 100 * time.Millisecond
 type manifest struct {
 	Room, Status string
 	StartTime    time.Time
+	DurationMs   int64
 	Gaps         []gap
 	Tracks       []struct {
 		MemberID uint32
@@ -79,6 +80,7 @@ func (c *Cluster) readRecording(directory string) ([]*record.Event, error) {
 		return nil, err
 	}
 	startTime, recording := c.recorder.ConvertTime(m.StartTime), &record.Recording{Status: m.Status}
+	recording.EndTime = startTime + time.Duration(m.DurationMs)*time.Millisecond
 	events := []*record.Event{{Time: startTime, Room: m.Room, Recording: recording}}
 	for _, track := range m.Tracks {
 		if m.Gaps = append(m.Gaps, track.Gaps...); track.File == "" {

@@ -51,7 +51,8 @@ type Audio struct {
 
 // Recording is the manifest of one recording.
 type Recording struct {
-	Status string `json:"status"`
+	Status  string        `json:"status"`
+	EndTime time.Duration `json:"endTime"`
 	// Gaps has the start and end time of each interruption, and of each loss in a track.
 	Gaps [][2]time.Duration `json:"gaps,omitempty"`
 }
