@@ -166,14 +166,18 @@ func (h *Hub) openSection(region string, roomSizeHint int) (hasStarted bool) {
 // askNextNode has a peer claim the new section, or gives the section up.
 func (s *remoteSection) askNextNode() (hasAsked bool) {
 	h, size := s.hub, s.expectedCount
-	address, freeCount := h.chooseNode(size, func(address string) bool {
-		return !slices.Contains(s.askedAddresses, address) && !h.service.Prober.IsUnreachable(address) &&
-			isInRegion(h.service.Peers.GetRegion(address), s.state.Region)
-	})
 	minFreeCount := 1
 	if s.state.Region != "" {
 		// A region that is too full for a new room overflows.
 		minFreeCount = placement.DefaultRoomSize
+	}
+	isEligible := func(address string) bool {
+		return !h.service.Prober.IsUnreachable(address) && isInRegion(h.service.Peers.GetRegion(address), s.state.Region)
+	}
+	address, freeCount := h.chooseNode(size, func(address string) bool { return isEligible(address) && !slices.Contains(s.askedAddresses, address) })
+	if freeCount < minFreeCount && len(s.askedAddresses) == 1 && s.located.Address != "" {
+		// The first lookup has returned a stored owner that sends no status, and only a second one doubts it.
+		address, freeCount = h.chooseNode(size, isEligible)
 	}
 	if freeCount < minFreeCount || len(s.askedAddresses) == maxOpenAttempts {
 		h.sections.Delete(s.index)
@@ -181,6 +185,12 @@ func (s *remoteSection) askNextNode() (hasAsked bool) {
 			h.openRetryTimes = map[string]eventloop.Time{}
 		}
 		h.openRetryTimes[s.state.Region] = h.loop.Now().Add(openRetryInterval)
+		if s.state.Region == "" && s.askedAddresses != nil {
+			// The regions' intervals have expired during this attempt. Their next ones would defer the same joins again.
+			for region := range h.openRetryTimes {
+				h.openRetryTimes[region] = h.openRetryTimes[""]
+			}
+		}
 		return false
 	}
 	s.askedAddresses, s.lookupTime = append(s.askedAddresses, address), h.loop.Now()
