@@ -47,7 +47,7 @@ In the model of `backlog_test.go`, three overloads finish within 10% and 1 s of 
 
 The whole cluster: `steadycall load` with 18,006 signalling-only joins in 10 s on nine nodes in three regions, patched to set `GetStreamRate` to 440 KB/s at 90 ms and in inverse proportion to the round trip.
 Before, 70, 133 and 116 were admitted. After, all were, with no refusal and an acknowledgement p99 of 2.6 s, in two runs. A third was ended by the script's limit of 80 s; such a cluster takes 36 to 45 s to start on a busy machine, in both versions.
-These relays limit a rate and have no congestion window, and they collapse the old code harder than CUBIC did. **Nothing here was repeated on separate machines.**
+These relays limit a rate and have no congestion window, and they collapse the old code harder than CUBIC did. On separate machines, [the loss of a region was repeated](scale-regions.md#the-second-run-of-180) under BBR, and left no backlog. The surge under CUBIC was not.
 
 In one region, on the quiet machine, alternately (`load scenarios/join-surge.yaml --workers 1 --scale 0.93 --duration 12s --seed 4801`, and `BenchmarkRosterJoins` with 12,000 rooms):
 
