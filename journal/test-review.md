@@ -201,7 +201,7 @@ The black box now runs that fault on real processes. The review of the [data gap
 
 # Review of the changes since f7789c7c
 
-A fifth reviewer, who wrote none of them, read each hunk that removes or changes a line of an existing test, checker, scenario, simulator or synthetic client, up to commit 99e921cc.
+A fifth reviewer, who wrote none of them, read each hunk that removes or changes a line of an existing test, checker, scenario, simulator or synthetic client, up to commit ac32721c.
 Its own change of the renewal, and of that test, has had no second reader.
 
 ## Eased, and not restored
@@ -210,7 +210,7 @@ Two mutations of the JavaScript SDK ran on three busy cores.
 
 | Change | Verdict |
 |---|---|
-| A major stall excuses a takeover that restores no media ([the list](replaced-tests-browser.md#for-a-slow-host)) | **An SDK that ignores its standbys passed `status-page.test.js` in two of three runs,** with gaps of 15 to 17 s. The third had 453 ms of stalls, and failed. `test/web` fails on that mutation on any host, but only a quiet host proves the takeover in real browsers. Run the stage there with `CHECK_SPEED_GOALS=1` before a release. |
+| A major stall excuses a takeover that restores no media ([the list](replaced-tests-browser.md#for-a-slow-host)) | **An SDK that ignores its standbys passed `status-page.test.js` in two of three runs,** with gaps of 15 to 17 s. The third had 453 ms of stalls, and failed. e89b5894 has since cut the lookback from 6 to 2 s, and the mutation was not repeated. `test/web` fails on that mutation on any host, but only a quiet host proves the takeover in real browsers. Run the stage there with `CHECK_SPEED_GOALS=1` before a release. |
 | A minor stall excuses the limits of 1 and 3 s | 50 ms of late timers excuse a gap of any length. A busy host checks promise 3's times only in virtual time. |
 | The rejoin's delay counts timers | With an audio timeout of 1,200 ms in place of 900, the listeners' test passed, at 850 and 900 ms of timers and 1,057 and 1,059 ms of real time. The old one would have failed. 15 tests of `rejoin-deadline.test.js` do. |
 | A stall excuses a second peer connection, a needless rejoin or takeover, and a second without video | Easier on a busy host. A stall that the page itself causes counts too. |
@@ -218,6 +218,7 @@ Two mutations of the JavaScript SDK ran on three busy cores.
 | `sections.test.js` repeats a join that took section 0 | A section that opens only sometimes now passes. |
 | Most browser tests have one store member | Those that fail the store keep three. |
 | `getVerdictError`, and the smoke run's quality | A generator that falls behind fails no test, and then nothing requires the quality in real time. A violation or another cause of an invalid run changes the error's text, and still fails. |
+| fd4c3193: no rejoin, and a second section, are required of a valid run only | A generator that lags 50 ms at p99 or 400 ms once, or drops 0.1% of its packets, excuses any number of rejoins. The promises still apply, and the simulator's `drain_test.go` forbids a rejoin on any host. |
 | The simulated client races its redial after a silent gateway | It follows both SDKs (f0d8d2a6). Figures for the loss of a region before and after it do not compare. |
 | A room of over 500 members is simulated in shards | A datagram between nodes can wait for the next window, and the random draws differ. Its figures do not compare with earlier ones. |
 
@@ -232,6 +233,9 @@ No real-time limit was restored, since a slow host could miss each one.
 | The black box exempts viewers' rooms from the replay of clients' snapshots and from the version's freshness | `checkViews` compares those clients' members and counts instead. Other rooms keep the old checks. |
 | The black box compares no webhook with changes from before a loss of everything | Versions can repeat after it. |
 | The black box accepts `no-recorder`, and the recorder's entry without a session | Only for that refusal and that identity. `checkRecordings` covers them. |
+| The black box accepts a `failed` recording, and assumes an earlier version behind fewer 404s | The first needs a destruction during that recording. The second needs a version from before the request. |
+| `inferLeave` gives no reason to a viewer's leave after a removal or end was requested | That leave also acknowledges the viewer's request, and no other client sees it. Its version is still checked. |
+| A join in a surge has 1.75 round trips in place of 2 | It is stricter, in virtual time. |
 | `listCommands` omits the recording's two actions | `recording_test.go` checks their rights, repetition and failures. |
 | `index-repeats-after-rollback-without-survivors.yaml` is deleted | `index-repeats-after-unwitnessed-rollback.yaml` differs only in `section_size`, and stays open. |
 
@@ -240,7 +244,7 @@ No real-time limit was restored, since a slow host could miss each one.
 | Area | Result |
 |---|---|
 | Slow writes | **Fixed:** a node's renewal waited behind its other writes, while the claim that it prevents was urgent. A partition during a backlog could then move a healthy owner's rooms. The test models the queue; no real cluster showed it. Roster, registry and clock writes have conditions, so a late one overwrites nothing. |
-| The Raft port | No test checked its authentication; `TestRaftPortAcceptsOnlyTheClustersStoreCertificate` now does, and fails without the role's name or TLS 1.3. The port decompresses nothing. `TestStoreSurvivesOutagesDuringAnUpgrade` passes against 59a92dc7, in one region and so without compression. |
+| The Raft port | No test checked its authentication; `TestRaftPortAcceptsOnlyTheClustersStoreCertificate` now does, and fails without the role's name or TLS 1.3. The port decompresses nothing. `TestStoreSurvivesOutagesDuringAnUpgrade` passes against 59a92dc7, also with compression forced on. |
 | Reports of silence | A report needs the session's password, two sessions, half of the owner's clients and a silent region. One client cannot move a room whose owner answers. |
 | Recording | The example's page did not show a recording, and now does. That was checked once in Chromium, and has no test. |
-| Early joins in sections, `mustWait`, the refusal of messages, 9728979a, 5135e56f, 4f2bd2fb | Read, without a finding. |
+| Early joins in sections, `mustWait`, the refusal of messages, 9728979a, 5135e56f, 4f2bd2fb, 1d0aee43 | Read, without a finding. |
