@@ -21,10 +21,12 @@ const (
 // wouldRewind reports whether the cached keyframe f is older than what the receiver has been sent of the track.
 // A new tile of an idle screen has no picture, and may get no other keyframe, so it ignores the receiver's earlier tile.
 func (t *tile) wouldRewind(now eventloop.Time, f *frames.Frame) bool {
-	if t.sent.Clock != nil || t.track.IsScreen() && now.Sub(max(t.track.FrameTime, t.pauseTime)) > ingest.ResumeWait {
-		return t.sent.IsAfterCached(f)
+	sent := t.sent
+	if sent.Clock == nil && (!t.track.IsScreen() || now.Sub(max(t.track.FrameTime, t.pauseTime)) <= ingest.ResumeWait) {
+		sent = t.track.detachedPositions[t.receiver.Config.MemberID]
 	}
-	return t.track.detachedPositions[t.receiver.Config.MemberID].IsAfterCached(f)
+	// A queued sender report makes f seem newer. Without one its time is a fastest arrival, and the lowest layer is sent first.
+	return sent.IsAfterCached(f) || f.Clock.HasReport && t.track.IsKeyframeBefore(now, f.Clock, f.Layer, f.Timestamp, sent)
 }
 
 // awaitsKeyframe reports whether f, the first queued frame, would overtake an arriving keyframe of the target layer.

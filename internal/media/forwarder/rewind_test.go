@@ -3,6 +3,7 @@ package forwarder_test
 import (
 	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -141,6 +142,42 @@ func TestLayerChangeAtConsecutiveKeyframesDoesNotRewind(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// A pause of the uplink delays the first sender reports, which then raise the capture times of their layers.
+func TestUplinkPausesAfterAJoinRewindNoTile(t *testing.T) {
+	// With the first three seeds the tile changes to a cached keyframe, and with the others to an arriving one.
+	for _, seed := range []uint64{4895, 6661, 7194, 56, 2613, 5652, 8248} {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 7))
+			drawDuration := func(maxMilliseconds int) time.Duration {
+				return time.Duration(random.IntN(maxMilliseconds)) * time.Millisecond
+			}
+			call := newTestCall(t)
+			sender := call.addSender(uplink.Config{StartBitrate: []bwe.Bitrate{0, bwe.Mbps, 3 * bwe.Mbps}[random.IntN(3)]}, goodLink)
+			receiver := call.addReceiver(sender.testClient, 720, goodLink, allCapabilities)
+			call.addReceiver(sender.testClient, 720, goodLink, allCapabilities)
+			if seed%4 == 1 {
+				call.loop.RunAfter(drawDuration(1200), func() { receiver.subscribe(sender.testClient, 180) })
+			}
+			if frameCount, layer := uint32(1+random.IntN(6)), 1+random.IntN(2); seed%4 > 1 {
+				call.loop.RunEvery(10*time.Millisecond, func() {
+					if sender.numbers[layer] >= frameCount {
+						sender.layerCount = 1
+					}
+				})
+			}
+			for call.loop.Now().Sub(testStartTime) < 1500*time.Millisecond {
+				call.loop.RunFor(drawDuration(100 + random.IntN(400)))
+				sender.pauseUplink(drawDuration(250))
+			}
+			call.loop.RunFor(2 * time.Second)
+			if pictureCount := len(receiver.collectPictures(time.Second)); pictureCount < frameRate/2 {
+				t.Errorf("%d pictures in the last second, expected at least %d", pictureCount, frameRate/2)
+			}
+			expectNoRewind(t, receiver.pictures)
+		})
 	}
 }
 

@@ -17,22 +17,29 @@ const (
 	keyframeHistoryLength = 6
 	// An arriving keyframe that seems older than maxKeyframeAge has a wrong clock, which must not block the tile for good.
 	maxKeyframeAge = 5 * time.Second
+	// maxReportDelay bounds how far queued sender reports move a picture past its arrival. More means that the sender's clock was set.
+	maxReportDelay = time.Second
 )
 
-// IsKeyframeBefore reports whether the keyframe with timestamp, which is arriving on a layer of the stream with clock, precedes position.
+// IsKeyframeBefore reports whether the keyframe with timestamp, on a layer of the stream with clock, precedes position.
 func (t *Track) IsKeyframeBefore(now eventloop.Time, clock *capture.Clock, layer int, timestamp int64, position frames.Position) bool {
 	if position.Clock == nil || position.Clock == clock && position.Layer == layer {
 		return false
 	}
-	captureTime := clock.GetCaptureTime(timestamp)
-	if position.Clock != clock && (!position.Clock.HasReport || !clock.HasReport) {
+	captureTime, positionTime := clock.GetCaptureTime(timestamp), position.GetCaptureTime()
+	if position.Clock.HasReport && clock.HasReport {
+		// Queued reports raise both clocks alike, while positionTime is limited to the picture's arrival.
+		if reportedTime := position.Clock.GetCaptureTime(position.Timestamp); reportedTime.Sub(positionTime) < maxReportDelay {
+			positionTime = reportedTime
+		}
+	} else if position.Clock != clock {
 		aligned := t.alignKeyframeTime(frames.Position{Clock: clock, Layer: layer, Timestamp: timestamp, CaptureTime: captureTime}, position)
 		// A time that comes from arrivals is an upper bound, so a later one would pair the keyframe with another picture.
 		if clock.HasReport || aligned < captureTime {
 			captureTime = aligned
 		}
 	}
-	return position.GetCaptureTime().Sub(max(captureTime, now.Add(-maxKeyframeAge))) > frames.CaptureTolerance
+	return positionTime.Sub(max(captureTime, now.Add(-maxKeyframeAge))) > frames.CaptureTolerance
 }
 
 // alignKeyframeTime returns the capture time of key on the clock of reference's stream, where no sender reports relate the two.

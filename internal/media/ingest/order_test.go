@@ -23,3 +23,23 @@ func TestKeyframeWithoutAReportIsNotPairedWithALaterPicture(t *testing.T) {
 		}
 	}
 }
+
+// Both layers' reports have queued, so the sent frame's CaptureTime was limited to its arrival.
+func TestQueuedReportsKeepTheOrderOfTwoLayers(t *testing.T) {
+	const now, frameTicks = eventloop.Time(time.Hour), profile.VideoClockRate / 30
+	sender := &capture.SenderClock{Offset: 90 * time.Millisecond, IsOffset: true}
+	lower := &capture.Clock{Sender: sender, Rate: profile.VideoClockRate, AnchorTime: now, HasReport: true}
+	upper := *lower
+	sent := frames.Position{Clock: lower, CaptureTime: now}
+	var source Track
+	for timestamp, expected := range map[int64]bool{-frameTicks: true, 0: false, frameTicks: false} {
+		if actual := source.IsKeyframeBefore(now, &upper, 1, timestamp, sent); actual != expected {
+			t.Errorf("timestamp %d: expected IsKeyframeBefore %t, actual %t", timestamp, expected, actual)
+		}
+	}
+	// The sender's clock is set back, and the lower layer has stopped, so only the upper one reports again.
+	sender.Offset, upper.AnchorTime = sender.Offset+time.Minute, upper.AnchorTime.Add(-time.Minute)
+	if source.IsKeyframeBefore(now, &upper, 1, frameTicks, sent) {
+		t.Error("a later keyframe precedes the sent frame after a change of the sender's clock, expected it to follow")
+	}
+}
