@@ -25,8 +25,7 @@ func (t *tile) wouldRewind(now eventloop.Time, f *frames.Frame) bool {
 	if sent.Clock == nil && (!t.track.IsScreen() || now.Sub(max(t.track.FrameTime, t.pauseTime)) <= ingest.ResumeWait) {
 		sent = t.track.detachedPositions[t.receiver.Config.MemberID]
 	}
-	// A queued sender report makes f seem newer. Without one its time is a fastest arrival, and the lowest layer is sent first.
-	return sent.IsAfterCached(f) || f.Clock.HasReport && t.track.IsKeyframeBefore(now, f.Clock, f.Layer, f.Timestamp, sent)
+	return sent.IsAfterCached(f) || t.track.IsCachedKeyframeBefore(now, f, sent)
 }
 
 // awaitsKeyframe reports whether f, the first queued frame, would overtake an arriving keyframe of the target layer.

@@ -42,6 +42,24 @@ func (t *Track) IsKeyframeBefore(now eventloop.Time, clock *capture.Clock, layer
 	return positionTime.Sub(max(captureTime, now.Add(-maxKeyframeAge))) > frames.CaptureTolerance
 }
 
+// IsCachedKeyframeBefore reports whether the cached keyframe f precedes position, although queued sender reports have raised its time.
+func (t *Track) IsCachedKeyframeBefore(now eventloop.Time, f *frames.Frame, position frames.Position) bool {
+	if !f.Clock.HasReport || !t.IsKeyframeBefore(now, f.Clock, f.Layer, f.Timestamp, position) {
+		return false
+	}
+	if position.Clock.HasReport {
+		return true
+	}
+	// Pairing also refuses a newer keyframe if position's layer has stopped. So the arrivals of f's layer must agree.
+	var reportDelay time.Duration
+	for _, key := range t.Layers[f.Layer].keyframePositions {
+		if key.Clock == f.Clock {
+			reportDelay = max(reportDelay, f.Clock.GetCaptureTime(key.Timestamp).Sub(key.CaptureTime))
+		}
+	}
+	return position.GetCaptureTime().Sub(f.Clock.GetCaptureTime(f.Timestamp))+reportDelay > frames.CaptureTolerance
+}
+
 // alignKeyframeTime returns the capture time of key on the clock of reference's stream, where no sender reports relate the two.
 // It pairs the first keyframes of both layers that can be one picture. The result is never after the latest such keyframe.
 func (t *Track) alignKeyframeTime(key, reference frames.Position) eventloop.Time {
