@@ -149,6 +149,7 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [A shorter manual](manual.md)
 - [Baseline](baseline.md)
 - [The black-box check of the new control plane](black-box-check.md)
+- [The final check from outside](final-check.md)
 - [The bugs that the journal of commit a0b6490 records](bugs-of-the-refused-work.md)
 - [Checks that the change to watermarks had weakened](checks-after-watermarks.md)
 - [Tests that were eased after they failed](eased-tests.md) \*
