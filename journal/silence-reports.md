@@ -81,3 +81,8 @@ Joins 10 to 20 s into the partition had audio after 2.9 s at p99. **The run is i
 `search --spread --regions --requests` passed seeds 205000001 to 205000120 with the reports, and 205000121 to 205000320 with every change.
 Of 200 with `--regions --requests`, seed 205000340 ended with a standby that reached no client. It also does so without the fixes for joins and partitions, and passes at d93dedd9 and on later code. It is not traced.
 Of 200 with `--spread --requests --extended`, seed 205000646 misses promise 3 by 0.8 s for a paused tile, as it does at d93dedd9.
+
+## On a further seed
+
+Three runs each at 55fc9e4d, seed 7441, are in [the results](../docs/results.md#regions-and-large-rooms). They are worse than the single runs of seed 7431: `global-peak` stalls for 4.11, 3.56 and 4.30%, and the
+audio gap after a region's loss is 2,459, 1,553 and 1,549 ms at p99. All three runs of the partition are valid. The second has one violation of promise 3, and a longest video gap of 3.7 s; its log was not kept.

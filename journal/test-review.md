@@ -248,3 +248,9 @@ No real-time limit was restored, since a slow host could miss each one.
 | Reports of silence | A report needs the session's password, two sessions, half of the owner's clients and a silent region. One client cannot move a room whose owner answers. |
 | Recording | The example's page did not show a recording, and now does. That was checked once in Chromium, and has no test. |
 | Early joins in sections, `mustWait`, the refusal of messages, 9728979a, 5135e56f, 4f2bd2fb, 1d0aee43 | Read, without a finding. |
+
+## Not reviewed
+
+The changes to the black-box checker that [the final check](final-check.md) made have had no second reader: it no longer flags a 404 that overlaps a room's first join, and in rooms with viewers it checks each client's view instead of versions.
+
+In one quiet run of the browser stage, a stall of 71 ms excused a gap of 3,251 ms in a video slot after a SIGKILL, while the fallback picture returned after 117 ms. The old assertion would have failed. That gap is not traced.
