@@ -185,7 +185,8 @@ func TestProcessOfThePreviousReleaseIsRefused(t *testing.T) {
 		outdated := fixture.GetProcesses(role)[0]
 		outdated.SetExecutable(release)
 		restartProcesses(t, outdated)
-		for process, text := range map[*devcluster.Process]string{outdated: "AnotherMeshVersion", fixture.GetProcesses(config.RoleSFU)[1]: "does not use mesh version"} {
+		const text = "does not use mesh version"
+		for _, process := range []*devcluster.Process{outdated, fixture.GetProcesses(config.RoleSFU)[1]} {
 			waitUntil(t, fmt.Sprintf("%s to log %q", process.Name, text), func() bool {
 				log, _ := os.ReadFile(process.GetLogPath())
 				return strings.Contains(string(log), text)

@@ -8,7 +8,7 @@ import (
 
 // MeshVersion changes when two releases cannot serve one cluster. A process refuses a peer with another value.
 // A new field needs no new version, since gob ignores unknown ones.
-const MeshVersion = 2
+const MeshVersion = 3
 
 // Envelope holds one message. It is gob-encoded between processes and passed by
 // pointer in the simulator, so it is immutable once sent.
