@@ -215,6 +215,14 @@ test('the default device replaces an unplugged one without an Update, and keeps 
   assert.deepEqual([local.isMicrophoneEnabled, browser.listLiveKinds()], [false, []]);
 });
 
+test('a change of device keeps a mute by the application', async (context) => {
+  const { browser, local } = await joinRoom(context, 'microphone');
+  const getTrack = () => /** @type {any} */ (local.tracks.get('microphone')?.mediaStreamTrack);
+  getTrack().enabled = false;
+  await Promise.all([local.setMicrophoneEnabled(true, { deviceId: { exact: 'usb' } }), browser.finishCaptures()]);
+  assert.deepEqual([getTrack().deviceId, getTrack().enabled], ['usb', false]);
+});
+
 test('a source that is turned off while its device is being replaced stays off', async (context) => {
   const { browser, local } = await joinRoom(context, 'camera');
   /** @type {any} */ (local.tracks.get('camera')?.mediaStreamTrack).onended();

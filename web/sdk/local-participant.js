@@ -196,7 +196,7 @@ export class LocalParticipant extends Participant {
       throw error;
     }
     // An application may have muted the track itself.
-    if (isReplacement && previous) capture.track.enabled = previous.enabled;
+    if (previous) capture.track.enabled = previous.enabled;
     const replacementTime = performance.now() + (isReplacement ? MIN_REPLACEMENT_LIFETIME_MS : 0);
     this.#acceptCapture(source, capture, source === 'screen' ? Infinity : replacementTime);
   }
