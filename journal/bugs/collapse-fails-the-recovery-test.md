@@ -1,15 +1,30 @@
-# A collapsed link sometimes fails `recovery.test.js`
+# An outage during a rejoin cost the client its session
 
-**Open.** The subtest "heavy loss, a collapsed link and an outage keep the peer connection" failed once in a full run on a quiet machine, at 845889f2. Its link loses 15% at random, falls to 100 kbps at 2 s, and is out from 5 to 7 s.
-The test is unchanged, because both of its failures are behaviour of the product.
+**Found by** `recovery.test.js`, whose subtest "heavy loss, a collapsed link and an outage keep the peer connection" failed about one run in eight. Its link loses 15% at random, falls to 100 kbps at 2 s, and is out from 5 to 7 s. Signalling keeps working.
 
-| Copies of the subtest, 10 or 12 at once on 32 cores | Runs | Failures |
-|---|---|---|
-| 845889f2 | 30 | 4, each a replaced peer connection |
-| d93dedd9, with its own harness | 24 | 3 |
+## The replaced session
 
-1. **The quiet run:** the guest rejoined after an audio gap of 240 ms, where the test requires 250. In the copies, the first request followed gaps of 101 to 703 ms, either 0.6 to 0.9 s into the collapse or 0.5 to 0.8 s into the outage, with a few between.
-   The watchdog counts the link's queue and lost beacons too, so this is probably the bug of `TestCollapseOfADownlinkCausesNoRejoin`.
-2. **The copies:** the guest got a new session. By reading, an ICE restart that begins in the collapse reaches `RESTART_TIMEOUT_MS` about when the outage ends. No log confirms that.
+The first guess, from reading, was the client's timeout for an ICE restart. A trace of 24 collapses on three busy cores had one replaced session, and the **node** had replaced it:
 
-A fix belongs in both watchdogs and their shared test vectors: a restart should not time out while the client's own link delivers nothing from any node.
+| Time | Event |
+|---|---|
+| 2.9 s | The client asks to rejoin, because the collapse has lost its beacons |
+| 4.7 s | It answers the ICE restart. A standby's check passes, and the owner's is lost. |
+| 5.0 s | The outage begins |
+| 6.7 s | The owner concludes that "the ICE restart has reached only a standby" |
+
+**Cause.** The owner compared the standby's path before the outage with its own path during it. The same stale checks also made it grant a client's request for a new session, which it otherwise refuses while only the downlink is out.
+The client's timeout was a second cause: a simulation of the same timeline replaced the session without any lost check.
+
+**Fix.** Nothing from before an outage is evidence about it.
+
+- The node ignores the checks of an ICE restart that began before the client became unreachable, and answers the next request with a further restart. Keeping the session without that restart was rejected: a client that has lost only the owner's path would then never get a new session.
+- In both SDKs the start and the end of an outage each renew the restart's 3 s, and its end withdraws a request for a new session.
+
+**Cost.** A client whose link fails during a rejoin restarts ICE twice instead of once.
+
+**Tests.** `TestOutageOfTheDownlinkDuringARejoinKeepsTheSession` (7 of its 12 cases failed), `TestSessionIsReplacedIfOnlyTheOwnersPathFailsDuringARejoin`, and three cases of `protocol/testdata/watchdog.json`.
+
+## The "needless" rejoin
+
+The other failure was a rejoin after a played audio gap of 240 ms, where the test required 250. Here the test was wrong; see [its replacement](../replaced-tests-rejoin.md).

@@ -46,12 +46,14 @@ export class Watchdog {
   needsGateway = false;
   #gatewayTime = 0;
   /** The beacon with this SSRC and send time would have arrived at `time`, had it not queued. */
-  #lastBeacon = { ssrc: 0, sendMs: 0, time: 0 };
+  #lastBeacon = { ssrc: 0, sendMs: 0, time: 0, arrivalTime: 0 };
   /** Empty unless a rejoin is in progress. */
   #cause = '';
   #needsNewSession = false;
-  /** Only RESTART_TIMEOUT_MS has set #needsNewSession. Media that returns then clears both. */
+  /** Only RESTART_TIMEOUT_MS has set #needsNewSession. Media that returns then clears both, as does #hasOutageEnded. */
   #hasRestartTimedOut = false;
+  /** Whether a beacon has ended an outage since the latest request. */
+  #hasOutageEnded = false;
   /**
    * When an offer first followed the latest request.
    * @type {number | undefined}
@@ -130,10 +132,12 @@ export class Watchdog {
    * @param {Reception} reception
    */
   handleBeacon(now, ssrc, { sendMs, audioAgeMs, videoAgeMs, hasSpeech, tiles }, reception) {
+    const endsOutage = this.#getOutageMs(now) > 0;
+    this.#hasOutageEnded ||= endsOutage;
     const last = this.#lastBeacon;
     const elapsedMs = (sendMs - last.sendMs) | 0; // The node's clock wraps at 32 bits.
     const time = ssrc === last.ssrc ? Math.min(now, last.time + elapsedMs + MAX_CLOCK_DRIFT_MS) : now;
-    this.#lastBeacon = { ssrc, sendMs, time };
+    this.#lastBeacon = { ssrc, sendMs, time, arrivalTime: now };
     // A new owner may lack a recent subscription.
     if (ssrc !== last.ssrc && now - this.#subscribeTime < REPLICATION_MS) {
       this.#subscribeTime = now;
@@ -152,7 +156,7 @@ export class Watchdog {
     this.#audioWatermark = Math.max(this.#audioWatermark, audio);
     this.#videoWatermark = Math.max(this.#videoWatermark, video);
     // Watermarks that rise show a working session behind a long queue.
-    if (this.deadline > previousDeadline && this.#offerTime !== undefined) {
+    if ((this.deadline > previousDeadline || endsOutage) && this.#offerTime !== undefined) {
       const postponedTime = Math.min(now + RESTART_TIMEOUT_MS, this.#offerTime + MAX_RETRY_DELAY_MS);
       this.#retryTime = Math.max(this.#retryTime, postponedTime);
     }
@@ -215,6 +219,8 @@ export class Watchdog {
   poll(now, isAttached) {
     const { deadline, cause } = this.#findEarliestDeadline();
     const hasMedia = this.#isConnected && deadline - now >= REJOIN_END_MARGIN_MS;
+    const outageMs = this.#getOutageMs(now);
+    const awaitsOutageEnd = this.#offerTime !== undefined && outageMs > 0 && outageMs < RESTART_TIMEOUT_MS;
     if (!this.isRejoining) {
       if (now < deadline) return;
       this.#needsNewSession = !this.#isConnected;
@@ -223,11 +229,11 @@ export class Watchdog {
       this.#cause = '';
       this.#rejoinEndTime = now;
       this.#output.handleRejoinEnd();
-    } else if (this.#hasRestartTimedOut && hasMedia) {
+    } else if (this.#hasRestartTimedOut && (hasMedia || this.#hasOutageEnded)) {
       // The owner keeps the session of a client whose downlink alone is out.
       this.#needsNewSession = this.#hasRestartTimedOut = false;
       this.#sendRequest(now);
-    } else if (isAttached && now >= this.#retryTime) {
+    } else if (isAttached && now >= this.#retryTime && !awaitsOutageEnd) {
       if (this.#offerTime !== undefined && !hasMedia) {
         this.#hasRestartTimedOut = this.#isConnected;
         this.#needsNewSession = true;
@@ -237,6 +243,15 @@ export class Watchdog {
     } else if (now - (this.#lastOfferTime ?? now) >= AUDIO_TIMEOUT_MS) {
       this.#repeatRequest();
     }
+  }
+
+  /**
+   * Returns the time since the session's latest beacon if that exceeds DOWNLINK_STALL_TIMEOUT_MS, and otherwise 0.
+   * @param {number} now
+   */
+  #getOutageMs(now) {
+    const silenceMs = now - this.#lastBeacon.arrivalTime;
+    return this.#lastBeacon.ssrc !== 0 && silenceMs > DOWNLINK_STALL_TIMEOUT_MS ? silenceMs : 0;
   }
 
   #findEarliestDeadline() {
@@ -262,6 +277,7 @@ export class Watchdog {
   #sendRequest(now) {
     this.#offerTime = this.#lastOfferTime = undefined;
     this.#retryTime = now + RETRY_TIMEOUT_MS;
+    this.#hasOutageEnded = false;
     this.#output.sendRejoin(this.#cause, !this.#needsNewSession);
   }
 

@@ -15,6 +15,9 @@ const (
 	// restartTimeout is how long a client may repeat its request without sending media. It is under the 2.8 s between
 	// requests for video.
 	restartTimeout = 2500 * time.Millisecond
+	// minOutageAge is how long the path has certainly been out when the worker reports the client as unreachable:
+	// 700 ms without feedback, less the interval of the feedback.
+	minOutageAge = 400 * time.Millisecond
 )
 
 // HandleRejoin answers a client's request with the offer of an ICE restart if possible, or asks for a new session.
@@ -25,7 +28,7 @@ func (n *Negotiator) HandleRejoin(request *protocol.Rejoin) Action {
 	}
 	keepsSession := (request.KeepsSession || s.hasOnlyUplink()) && request.SessionID == s.state.ID && s.state.HasBeacon
 	// A session without a replica is in its handshake.
-	isRepeat := keepsSession && (s.state.Replica == nil || now < s.repeatEndTime)
+	isRepeat := keepsSession && (s.state.Replica == nil || now < s.repeatEndTime && !s.hasLostPathSinceRestart())
 	if !isRepeat {
 		s.firstRequestTime = now
 		n.config.Logger.Info("client asked to rejoin", "member", n.state.Record.ID,
@@ -67,9 +70,15 @@ func (n *Negotiator) HandleRejoin(request *protocol.Rejoin) Action {
 }
 
 // hasOnlyUplink reports whether the client's media arrives, while it acknowledges no packet and has answered no
-// node's check of its ICE restart. A new session could not connect either, and would end that media.
+// node's check in this outage. A new session could not connect either, and would end that media.
 func (s *Session) hasOnlyUplink() bool {
 	isSending := s.hasInput && !s.isOffline || s.config.Loop.Now() < s.strayAudioEndTime
 	isChecked := s.checkedGeneration == s.state.ICE.Generation || s.isCheckedByStandby()
-	return isSending && s.unreachableTime != 0 && s.state.ICE.RemoteUsername != "" && !isChecked
+	return isSending && s.unreachableTime != 0 && s.state.ICE.RemoteUsername != "" && (!isChecked || s.hasLostPathSinceRestart())
+}
+
+// hasLostPathSinceRestart reports whether the client has answered the latest offer, and has become unreachable after that
+// offer. The offer's checks then say nothing about the present outage, and only those of a further ICE restart would.
+func (s *Session) hasLostPathSinceRestart() bool {
+	return s.state.ICE.RemoteUsername != "" && s.unreachableTime != 0 && s.unreachableTime.Sub(s.restartTime) > minOutageAge
 }

@@ -65,7 +65,7 @@ func (s *Session) IsHandshakeStalled() bool {
 // and neither answers this node nor acknowledges its packets. Chromium does so when its UDP is blocked in one
 // direction: it connects to the standbys over TCP, and only a new session makes it try the owner's TCP candidate.
 func (s *Session) IsRestartCheckedOnlyByStandby() bool {
-	return s.config.Loop.Now() < s.repeatEndTime && s.unreachableTime != 0 &&
+	return s.config.Loop.Now() < s.repeatEndTime && s.unreachableTime != 0 && !s.hasLostPathSinceRestart() &&
 		s.checkedGeneration != s.state.ICE.Generation && s.isCheckedByStandby()
 }
 

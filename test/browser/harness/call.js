@@ -16,6 +16,11 @@ const MAX_VIDEO_GAP_MS = 3000;
  * beacons and the statistics, and the node's allowance for capture times take up to 730 ms of the audio limit.
  */
 const MIN_GAP_SHARE = 0.25;
+/**
+ * Nor is one needless whose link has withheld the node's evidence for this long: the client must then ask, although its
+ * jitter buffer may still play. The node's and the page's sampling take up to 400 ms of the SDK's 900.
+ */
+const MIN_EVIDENCE_LAG_MS = 500;
 /** How late a busy page may send a request after the gap that caused it. */
 const PAGE_DELAY_MS = 1000;
 /** After this time a takeover counts as failed, and the client may negotiate. */
@@ -200,7 +205,8 @@ export class Call {
   }
 
   /**
-   * Asserts that each rejoin of `client`, even an ICE restart, followed a gap in what the page played, or a stall.
+   * Asserts that each rejoin of `client`, even an ICE restart, followed a gap in what the page played or in what its
+   * link delivered, or a stall.
    * @param {Client} client
    */
   async assertNoNeedlessRejoin(client) {
@@ -224,7 +230,9 @@ export class Call {
         ...tileTimes.map((times) => findLongestGap(times, requestTime - MAX_VIDEO_GAP_MS - PAGE_DELAY_MS, requestTime)),
       );
       if (audioMs >= MIN_GAP_SHARE * MAX_AUDIO_GAP_MS || videoMs >= MIN_GAP_SHARE * MAX_VIDEO_GAP_MS) continue;
-      const message = `${client.identity} rejoined after an audio gap of only ${audioMs} ms and a video gap of only ${videoMs} ms`;
+      const lagMs = (await client.link?.measureEvidenceLag(requestTime - PAGE_DELAY_MS, requestTime)) ?? 0;
+      if (lagMs >= MIN_EVIDENCE_LAG_MS) continue;
+      const message = `${client.identity} rejoined after gaps of only ${audioMs} ms in audio, ${videoMs} ms in video and ${lagMs} ms on its link`;
       await this.assertDelayedByStall(message, requestTime - MAX_VIDEO_GAP_MS, requestTime);
     }
   }

@@ -21,6 +21,8 @@ export class Client {
    * @type {string[]}
    */
   pageErrors = [];
+  /** @type {Link | undefined} */
+  link;
   #sources;
 
   /**
@@ -51,6 +53,7 @@ export class Client {
     } = options;
     const page = await openPage(await browser.createBrowserContext());
     const client = new Client(identity, page, sources);
+    client.link = link;
     await page.setViewport(viewport);
     await page.evaluateOnNewDocument(installProbe, {
       camera,

@@ -73,6 +73,27 @@ export class Link {
     await this.#sendRequest({ rebind: true });
   }
 
+  /**
+   * Returns how far the link has held the browser's evidence of a working node behind the node's beacons, at most, in an
+   * interval. That evidence is the latest beacon that has arrived, less the time without audio before its arrival.
+   * @param {number} startTime
+   * @param {number} endTime
+   */
+  async measureEvidenceLag(startTime, endTime) {
+    /** @type {{beacons?: {entryTime: number, exitTime: number, audioTime: number}[]}} */
+    const { beacons = [] } = await this.#sendRequest({ report: true });
+    const delivered = beacons.filter(({ exitTime, audioTime }) => exitTime > 0 && audioTime > 0);
+    const lags = beacons
+      .filter(({ entryTime }) => entryTime >= startTime && entryTime <= endTime)
+      .map((latest) => {
+        const evidenceTimes = delivered
+          .filter(({ exitTime }) => exitTime <= latest.entryTime)
+          .map(({ entryTime, exitTime, audioTime }) => entryTime - (exitTime - audioTime));
+        return evidenceTimes.length > 0 ? latest.entryTime - Math.max(...evidenceTimes) : 0;
+      });
+    return Math.max(0, ...lags);
+  }
+
   /** @param {object} request */
   #sendRequest(request) {
     this.#relay.writeJson(request);

@@ -36,10 +36,13 @@ type request struct {
 	Rebind bool `json:"rebind"`
 	// Delay selects video frames of which the downlink delays every copy.
 	Delay *frameFilter `json:"delay"`
+	// Report asks for the beacons that have entered the downlink.
+	Report bool `json:"report"`
 }
 
 type reply struct {
-	Address netip.AddrPort `json:"address"`
+	Address netip.AddrPort   `json:"address"`
+	Beacons []beaconDelivery `json:"beacons,omitempty"`
 }
 
 type direction struct {

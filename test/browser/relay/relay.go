@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/platform/eventloop"
@@ -22,6 +23,7 @@ type relay struct {
 	pool     netem.BufferPool
 	down, up *netem.Link
 	filter   *frameFilter
+	beacons  beaconLog
 	// flows is keyed by the address of the flow's upstream socket.
 	flows map[netip.AddrPort]*flow
 }
@@ -46,6 +48,10 @@ func (r *relay) handleRequest(settings request) (result reply, err error) {
 		r.runner.Post(func() { r.replaceLinks(participant.Down, participant.Up) })
 	case settings.Delay != nil:
 		r.runner.Post(func() { r.filter = settings.Delay })
+	case settings.Report:
+		beacons := make(chan []beaconDelivery, 1)
+		r.runner.Post(func() { beacons <- slices.Clone(r.beacons.beacons) })
+		result.Beacons = <-beacons
 	case settings.Rebind:
 		r.runner.Post(r.closeFlows)
 	default:
@@ -56,7 +62,10 @@ func (r *relay) handleRequest(settings request) (result reply, err error) {
 
 // replaceLinks sets both directions. A replaced one still delivers its packets in flight.
 func (r *relay) replaceLinks(down, up scenario.Link) {
-	r.down = r.newLink(down, func(f *flow, packet []byte) { _, _ = f.downstream.WriteToUDPAddrPort(packet, f.client) })
+	r.down = r.newLink(down, func(f *flow, packet []byte) {
+		r.beacons.recordExit(packet)
+		_, _ = f.downstream.WriteToUDPAddrPort(packet, f.client)
+	})
 	r.up = r.newLink(up, func(f *flow, packet []byte) { _, _ = f.upstream.WriteToUDPAddrPort(packet, f.server) })
 }
 
@@ -106,6 +115,7 @@ func (r *relay) addFlow(added *flow) (key netip.AddrPort) {
 	}
 	r.flows[key] = added
 	go r.readPackets(added.upstream, func(_ netip.AddrPort, packet []byte) {
+		r.beacons.recordEntry(packet)
 		if r.filter == nil || !r.filter.matchPacket(packet) {
 			r.down.Send(key, packet)
 			return
