@@ -88,6 +88,15 @@ func (s *mediaSocket) SendDatagram(destination netip.AddrPort, payload []byte) {
 	}
 }
 
+// ChangePort implements sdk.Socket. If no port can be opened, the present one stays.
+func (s *mediaSocket) ChangePort() {
+	if socket, err := s.openPort(); err == nil {
+		s.closeProbe()
+		s.current.Close()
+		s.current, s.unansweredCheckCount = socket, 0
+	}
+}
+
 func (s *mediaSocket) isSTUNMessage(packet []byte, kind ice.MessageKind) bool {
 	if secure.ClassifyPacket(packet) != secure.PacketSTUN {
 		return false

@@ -70,3 +70,35 @@ func TestSocketKeepsAPortWhoseChecksAreSometimesAnswered(t *testing.T) {
 		t.Errorf("expected checks from 1 port, actual %d", portCount)
 	}
 }
+
+func TestSocketReceivesNothingOnItsPreviousPort(t *testing.T) {
+	runner, err := udp.NewRunner(0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	var received string
+	client := &mediaSocket{runner: runner, handleDatagram: func(_ netip.AddrPort, packet []byte) { received += string(packet); stop() }}
+	if client.current, err = client.openPort(); err != nil {
+		t.Fatal(err)
+	}
+	loopback := netip.MustParseAddr("127.0.0.1")
+	previousAddress := netip.AddrPortFrom(loopback, client.current.GetAddress().Port())
+	var node *udp.Socket
+	node, err = runner.Listen(udp.Config{Address: netip.AddrPortFrom(loopback, 0)}, func(source netip.AddrPort, _ []byte) {
+		node.Send(previousAddress, []byte("stale"))
+		node.Send(source, []byte("current"))
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	runner.Post(func() {
+		client.ChangePort()
+		client.SendDatagram(node.GetAddress(), []byte("request"))
+	})
+	runner.Run(ctx)
+	if received != "current" {
+		t.Errorf("expected only the datagram to the new port, actual %q", received)
+	}
+}

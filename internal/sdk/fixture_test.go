@@ -21,7 +21,8 @@ type fixture struct {
 	connections []*fakeConnection
 	events      []Event
 	// handleDatagram receives what the client sends.
-	handleDatagram func(destination netip.AddrPort, payload []byte)
+	handleDatagram  func(destination netip.AddrPort, payload []byte)
+	portChangeCount int
 }
 
 type fakeConnection struct {
@@ -42,6 +43,8 @@ func (f *fixture) Dial(_ uint32, handler ConnectionHandler) Connection {
 func (f *fixture) SendDatagram(destination netip.AddrPort, payload []byte) {
 	f.handleDatagram(destination, payload)
 }
+
+func (f *fixture) ChangePort() { f.portChangeCount++ }
 
 func newFixture(t *testing.T) *fixture {
 	return newFixtureOnLoop(t, eventloop.New(eventloop.Time(time.Hour)), rand.New(rand.NewPCG(1, 2)))

@@ -341,3 +341,14 @@ func TestOfferOfEarlierOwnerCausesRejoinOnlyAfterJoinedAndWithoutMedia(t *testin
 	c.receive(offer)
 	expectEqual(t, "rejoin requests", 1, c.getRejoinRequestCount())
 }
+
+func TestEachFurtherSessionHasItsOwnPort(t *testing.T) {
+	c := newCall(t)
+	expectEqual(t, "port changes after an ICE restart", 0, c.portChangeCount)
+	c.receive(protocol.ServerMessage{Offer: &protocol.Offer{SessionID: 2, Generation: 1, Epoch: 1, SDP: sdp.BuildOffer(sdp.OfferConfig{
+		Transport: sdp.Transport{Username: "username", Password: "password-of-22-letters", Fingerprint: c.owner.suite.GetFingerprint()},
+		SessionID: 2, Generation: 1, Epoch: 1, VideoSlots: protocol.DefaultVideoSlots,
+		Nodes: []sdp.Node{{Epoch: 1, Candidates: []ice.Candidate{{Address: c.owner.address, Protocol: ice.ProtocolUDP}}}},
+	})}})
+	expectEqual(t, "port changes after a new session", 1, c.portChangeCount)
+}

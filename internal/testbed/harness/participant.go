@@ -30,8 +30,6 @@ type ParticipantConfig struct {
 	UplinkTransit time.Duration
 	// DeliveryWindow is that of the downlink; see netem.Config.
 	DeliveryWindow time.Duration
-	// ChangeAddress moves Environment.Socket to a new address, at each of Member.AddressChanges.
-	ChangeAddress func()
 	// NewClient is as in synthetic.Config.
 	NewClient func(environment sdk.Environment, config sdk.Config) synthetic.Client
 }
@@ -76,14 +74,14 @@ func NewParticipant(config ParticipantConfig) (*Participant, error) {
 		raw: environment.Dialer, loop: environment.Loop, down: participant.down, up: participant.up, uplinkTransit: config.UplinkTransit,
 	}
 	participant.dialer.distant, _ = config.Environment.Dialer.(DistantDialer)
-	issuer.raw, environment.Dialer, environment.Socket = participant.dialer, issuer, uplinkSocket{participant.up}
+	issuer.raw, environment.Dialer, environment.Socket = participant.dialer, issuer, linkSocket{participant, config.Environment.Socket}
 	environment.Random = rand.New(rand.NewPCG(member.Seed, 0))
 	participant.client = synthetic.New(synthetic.Config{
 		Environment: environment, Start: config.Start, Plan: config.Plan, Member: member, Token: issuer.token, NewClient: config.NewClient,
 	})
 	for _, at := range member.AddressChanges {
 		environment.Loop.NewTimer(func() {
-			config.ChangeAddress()
+			config.Environment.Socket.ChangePort()
 			participant.dialer.disconnectSilently()
 			participant.client.HandleNetworkChange()
 		}).SetAt(config.Start.Add(at))
@@ -117,8 +115,19 @@ func (p *Participant) Finish() *checker.Record {
 	return record
 }
 
-type uplinkSocket struct{ link *netem.Link }
+// linkSocket is the client's end of the emulated link.
+type linkSocket struct {
+	participant *Participant
+	raw         sdk.Socket
+}
 
-func (s uplinkSocket) SendDatagram(destination netip.AddrPort, payload []byte) {
-	s.link.Send(destination, payload)
+func (s linkSocket) SendDatagram(destination netip.AddrPort, payload []byte) {
+	s.participant.up.Send(destination, payload)
+}
+
+// ChangePort discards the datagrams on the link, which belong to the previous port.
+func (s linkSocket) ChangePort() {
+	s.participant.down.DiscardPackets()
+	s.participant.up.DiscardPackets()
+	s.raw.ChangePort()
 }

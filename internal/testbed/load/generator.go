@@ -121,7 +121,6 @@ func (g *generator) scheduleParticipants(start eventloop.Time) error {
 			config := harness.ParticipantConfig{
 				Environment: sdk.Environment{Loop: h.loop.runner.Loop, Dialer: h.newDialer(), Socket: h, Crypto: h.loop.crypto},
 				Start:       start, Plan: g.config.plan, Member: h.member, Keyring: g.config.keyring, Pool: &h.loop.pool, DeliveryWindow: deliveryWindow,
-				ChangeAddress: func() { h.err = errors.Join(h.err, h.openSocket()) },
 			}
 			if g.config.newClient != nil {
 				config.NewClient = func(environment sdk.Environment, clientConfig sdk.Config) synthetic.Client {

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -70,6 +71,9 @@ func (h *host) SendDatagram(destination netip.AddrPort, payload []byte) {
 		route.passDatagram(route.up, &node.process.Inbound, payload)
 	}
 }
+
+// ChangePort implements sdk.Socket.
+func (h *host) ChangePort() { h.err = errors.Join(h.err, h.openSocket()) }
 
 func (h *host) writeDatagram(destination netip.AddrPort, payload []byte) {
 	h.loop.sentPackets++

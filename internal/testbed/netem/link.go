@@ -74,11 +74,16 @@ func NewLink(config Config) *Link {
 
 // Close discards the packets in flight and stops the link's timers.
 func (l *Link) Close() {
-	l.timer.Stop()
-	l.ordered, l.reordered = fifo[packetInFlight]{}, fifo[packetInFlight]{}
+	l.DiscardPackets()
 	if l.tcpFlow != nil {
 		l.tcpFlow.timer.Stop()
 	}
+}
+
+// DiscardPackets loses the packets in flight. They still use their share of the rate.
+func (l *Link) DiscardPackets() {
+	l.timer.Stop()
+	l.ordered, l.reordered = fifo[packetInFlight]{}, fifo[packetInFlight]{}
 }
 
 func (l *Link) getElapsed() time.Duration { return l.config.Loop.Now().Sub(l.config.Start) }

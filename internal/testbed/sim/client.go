@@ -53,7 +53,7 @@ func (s *simulation) newClient(member *scenario.Participant, partition *partitio
 	c.participant, err = harness.NewParticipant(harness.ParticipantConfig{
 		Environment: sdk.Environment{Loop: c.loop, Dialer: c, Socket: c, Crypto: simcrypto.NewSuite(c.loop, c.random)},
 		Start:       startTime, Plan: s.plan, Member: member, Keyring: s.keyring, Pool: &c.shard.pool,
-		UplinkTransit: c.transit, ChangeAddress: func() { c.generation++ },
+		UplinkTransit: c.transit,
 	})
 	return c, err
 }
@@ -105,6 +105,9 @@ func (c *client) SendDatagram(destination netip.AddrPort, payload []byte) {
 	worker, arrival := c.partition.workers[decodeIndex(destination)], c.loop.Now().Add(c.transit+distance.delay)
 	c.shard.transferDatagram(clientPhase, worker, datagram{time: arrival, source: int32(c.member.Index), generation: c.generation, data: payload})
 }
+
+// ChangePort implements sdk.Socket.
+func (c *client) ChangePort() { c.generation++ }
 
 func (c *client) getShard() *shard { return c.shard }
 
