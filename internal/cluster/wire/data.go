@@ -3,8 +3,6 @@ package wire
 import (
 	"time"
 
-	"github.com/curvato/steadycall/internal/cluster/roster"
-	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
@@ -42,20 +40,6 @@ type DataStatus struct {
 	Clock time.Duration
 	// RetentionEndTime is until when no message expires by age, because of a replay.
 	RetentionEndTime time.Duration
-	// PrunedIndex is the last message that has left the store.
-	PrunedIndex uint64
-}
-
-// Payload is a message that a stored entry may reference. Epoch is that of the owner that accepted it.
-type Payload struct {
-	Epoch   profile.Epoch
-	Message roster.StoredMessage
-}
-
-// PayloadRange names the messages from FirstIndex to LastIndex that the owner under Epoch has accepted.
-type PayloadRange struct {
-	Epoch                 profile.Epoch
-	FirstIndex, LastIndex uint64
 }
 
 // MessageKey identifies one committed value of a room's message keys.
@@ -77,22 +61,15 @@ type MessageFragment struct {
 	Bytes        []byte
 }
 
-// PayloadMessage moves payloads between nodes. It is a Copy, a Request, or the answer to one.
+// PayloadMessage asks a standby to keep Fragments, or acknowledges that.
 type PayloadMessage struct {
 	Room string
 	// Incarnation is that of the sender.
 	Incarnation uint64
-	// ID is chosen by the sender of a Copy or Request, and repeated in the answer.
-	ID uint64
-	// Copy and Fragments ask a standby to keep payloads and committed keys. It answers with IsAck.
-	Copy      []Payload
+	// ID is chosen by the sender of Fragments, and repeated in the acknowledgement.
+	ID        uint64
 	Fragments []MessageFragment
 	IsAck     bool
-	// Request asks any node for payloads. It answers with IsReply, and with an empty Reply if it lacks the first of
-	// each range.
-	Request []PayloadRange
-	IsReply bool
-	Reply   []Payload
 }
 
 // DataDemand is what a node has recently asked of the store, in fractions of the cluster's budget for data messages.

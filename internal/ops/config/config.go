@@ -149,7 +149,7 @@ func (c *Config) defineSettings(settings *pflag.FlagSet) {
 	settings.IntVar(&c.SFU.MaxParticipants, "sfu.max_participants", 0, "Admission limit; 0 derives it from sfu.workers.")
 	settings.Float64Var(&c.SFU.MaxEgressMbps, "sfu.max_egress_mbps", 0, "Limit on the node's total media egress, in Mbit/s; 0 means no limit.")
 	settings.IntVar(&c.SFU.DataEntriesPerSecond, "sfu.data_entries_per_second", 2000, "Store transactions a second for data messages, over all nodes. Use the same value on each.")
-	settings.IntVar(&c.SFU.DataBytesPerSecond, "sfu.data_bytes_per_second", 2_000_000, "Bytes of data messages a second that all nodes together write to the store. The rest stay in the nodes' memory.")
+	settings.IntVar(&c.SFU.DataBytesPerSecond, "sfu.data_bytes_per_second", 2_000_000, "Bytes of data messages a second that all nodes together write to the store. Further messages wait.")
 	settings.StringVar(&c.SFU.ClusterListen, "sfu.cluster_listen", ":7891", "TCP address for gateways and other forwarding nodes.")
 	settings.StringVar(&c.SFU.ClusterAdvertise, "sfu.cluster_advertise", "", "host:port at which other processes reach sfu.cluster_listen.")
 	settings.StringVar(&c.SFU.MonitoringListen, "sfu.monitoring_listen", "127.0.0.1:7899", "HTTP address for metrics, health and status.")

@@ -12,12 +12,13 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/sfu/datalog"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
+	"github.com/curvato/steadycall/protocol"
 )
 
-// scarceBytes makes nearly every text of referencedText go by reference.
+// Ten messages of mediumText a second exceed scarceBytes.
 var (
-	scarceBytes    = datalog.Rates{BytesPerSecond: 1000}
-	referencedText = largestText[:1900]
+	scarceBytes = datalog.Rates{BytesPerSecond: 10_000}
+	mediumText  = largestText[:1900]
 )
 
 type storeUsage struct{ entryCount, byteCount int }
@@ -37,8 +38,13 @@ func measureStoreUsage(c *cluster) *storeUsage {
 func TestNodesShareTheBudgetByDemand(t *testing.T) {
 	t.Parallel()
 	const entryRate, byteRate, secondCount = 40, 50_000, 10
-	// The rooms of the first case are on one of the six nodes, which must get the whole budget.
-	for _, roomCount := range []int{1, 12} {
+	// The rooms of the first cases are on one of the six nodes, which must get the whole budget. Short texts use up its entries,
+	// and longer ones its bytes.
+	for _, test := range []struct {
+		roomCount int
+		text      string
+	}{{1, "short"}, {1, mediumText[:600]}, {12, "short"}, {12, mediumText}} {
+		roomCount, isByteLimited := test.roomCount, test.text != "short"
 		c := controltest.New(t, controltest.Options{NodeCount: 6, DataRates: datalog.Rates{EntriesPerSecond: entryRate, BytesPerSecond: byteRate}})
 		var senders []*client
 		for index := range roomCount {
@@ -46,95 +52,105 @@ func TestNodesShareTheBudgetByDemand(t *testing.T) {
 		}
 		sentCount := 0
 		timer := c.Loop.RunEvery(5*time.Millisecond, func() {
-			senders[sentCount%len(senders)].SendData(referencedText)
+			senders[sentCount%len(senders)].SendData(test.text)
 			sentCount++
 		})
 		c.Loop.RunFor(6 * time.Second)
 		usage := measureStoreUsage(c)
 		c.Loop.RunFor(secondCount * time.Second)
-		if actual := usage.entryCount / secondCount; actual < entryRate*0.9 || actual > entryRate*1.1 {
+		if actual := usage.entryCount / secondCount; actual < entryRate*0.9 && !isByteLimited || actual > entryRate*1.1 {
 			t.Errorf("%d rooms wrote %d entries a second, expected about %d", roomCount, actual, entryRate)
 		}
-		if actual := usage.byteCount / secondCount; actual > byteRate*1.2 {
-			t.Errorf("%d rooms wrote %d bytes a second, expected at most %d", roomCount, actual, byteRate)
+		if actual := usage.byteCount / secondCount; actual < byteRate*0.9 && isByteLimited || actual > byteRate*1.2 {
+			t.Errorf("%d rooms wrote %d bytes a second, the budget is %d", roomCount, actual, byteRate)
 		}
 		newcomer := c.NewClient("room-0").Start()
 		c.WaitUntil(100*time.Millisecond, "a join overtakes the waiting messages", newcomer.IsAttached)
 		timer.Stop()
-		c.WaitUntil(time.Second, "every message is echoed", func() bool {
+		timeout := time.Second
+		if isByteLimited {
+			timeout = time.Duration(sentCount*datalog.GetSize(&protocol.Data{Text: test.text})) * time.Second / byteRate
+		}
+		c.WaitUntil(timeout, "every message is echoed", func() bool {
 			return !slices.ContainsFunc(senders, func(sender *client) bool { return sender.GetPendingCount() > 0 })
 		})
 		checkDataGapCount(t, 0, senders...)
 	}
 }
 
-// startRoomWithReferences returns a room's clients and its texts, of which the store has few. The last client is offline.
-func startRoomWithReferences(t *testing.T, nodeCount int) (c *cluster, clients []*client, texts []string) {
-	c = controltest.New(t, controltest.Options{NodeCount: nodeCount, DataRates: scarceBytes})
+// startRoomBeyondBudget returns a room's clients and its texts, which have waited for the budget. The last client is offline.
+func startRoomBeyondBudget(t *testing.T, nodeCount int) (c *cluster, clients []*client, texts []string) {
+	c = controltest.New(t, controltest.Options{NodeCount: nodeCount, DataRates: datalog.Rates{BytesPerSecond: 100_000}})
 	clients = c.StartRoom(room, 3)
 	clients[2].IsOffline = true
-	usage := measureStoreUsage(c)
 	texts = sendNumberedData(c, clients[0], largestText[:8000], 30, 10*time.Millisecond)
-	c.Loop.RunFor(200 * time.Millisecond)
-	checkDataCounts(t, len(texts), clients[:2]...)
-	if usage.byteCount > 30_000 {
-		t.Fatalf("the store was sent %d bytes, expected references", usage.byteCount)
+	if clients[0].GetPendingCount() == 0 {
+		t.Fatal("every message has its echo, expected some that wait for the budget")
 	}
+	waitForDataCount(c, 4*time.Second, len(texts), clients[:2]...)
 	return c, clients, texts
 }
 
-func TestReferencedPayloadsFollowTheRoomToNewHolders(t *testing.T) {
+func TestEchoedMessagesSurviveEveryHolder(t *testing.T) {
 	t.Parallel()
-	c, clients, expected := startRoomWithReferences(t, 6)
-	for range 4 {
-		killRoomOwner(c)
-		c.Loop.RunFor(3 * time.Second)
-	}
-	clients[2].IsOffline = false
-	c.Loop.RunFor(2 * time.Second)
-	checkDataTexts(t, expected, clients...)
-	checkDataGapCount(t, 0, clients...)
-}
-
-func TestMemberAwaitsPayloadsWhoseHoldersAreUnreachable(t *testing.T) {
-	t.Parallel()
-	for name, test := range map[string]struct {
-		endWait  func(c *cluster, holders []*process)
-		gapCount int
-	}{
-		"one returns": {func(_ *cluster, holders []*process) { holders[0].SetPaused(false) }, 0},
-		"all restart": {func(_ *cluster, holders []*process) {
+	for name, applyFault := range map[string]func(c *cluster, holders []*process){
+		"successive owners crash": func(c *cluster, _ []*process) {
+			for range 4 {
+				killRoomOwner(c)
+				c.Loop.RunFor(3 * time.Second)
+			}
+		},
+		"all restart": func(_ *cluster, holders []*process) {
 			for _, holder := range holders {
 				holder.Restart()
 			}
-		}, 1},
-		"all are retired": {func(c *cluster, holders []*process) { c.RetireNodes(holders...) }, 1},
-		"none returns":    {func(c *cluster, _ []*process) { c.Loop.RunFor(50 * time.Second) }, 1},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c, clients, expected := startRoomWithReferences(t, 6)
-			holders := append(c.ListStandbys(room), c.ListOwners(room)...)
+		},
+		"all hang": func(_ *cluster, holders []*process) {
 			for _, holder := range holders {
 				holder.SetPaused(true)
 			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, clients, expected := startRoomBeyondBudget(t, 6)
+			applyFault(c, append(c.ListStandbys(room), c.ListOwners(room)...))
 			clients[2].IsOffline = false
 			c.Loop.RunFor(15 * time.Second)
-			clients[0].SendData("later")
-			c.Loop.RunFor(time.Second)
-			checkDataTexts(t, append(expected, "later"), clients[:2]...)
+			expected = append(expected, sendNumberedData(c, clients[0], "later ", 1, time.Second)...)
+			checkDataTexts(t, expected, clients...)
 			checkDataGapCount(t, 0, clients...)
-			if slices.Contains(listDataTexts(clients[2]), "later") {
-				t.Fatal("a later message overtook the awaited ones")
-			}
-			test.endWait(c, holders)
-			c.Loop.RunFor(3 * time.Second)
-			checkDataGapCount(t, 0, clients[:2]...)
-			// Entries that expire in different ticks have a notice each, with no message between them.
-			clients[2].DataGaps = slices.Compact(clients[2].DataGaps)
-			if checkDataGapCount(t, test.gapCount, clients[2]); test.gapCount == 0 {
-				checkDataTexts(t, append(expected, "later"), clients[2])
-			}
 		})
+	}
+}
+
+func TestBurstWithinTheDefaultBudgetSurvivesACrashOfEveryNode(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{NodeCount: 12})
+	clients := c.StartRoom(room, 3)
+	clients[2].IsOffline = true
+	for range 8 {
+		clients[0].SendData(largestText)
+		clients[1].SendData(largestText)
+	}
+	waitForDataCount(c, time.Second, 16, clients[:2]...)
+	for _, node := range c.Nodes {
+		node.Restart()
+	}
+	clients[2].IsOffline = false
+	waitForDataCount(c, 10*time.Second, 16, clients...)
+	checkDataGapCount(t, 0, clients...)
+}
+
+func TestChatAndJoinsOvertakeABacklogOfTheByteBudget(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{NodeCount: 1, DataRates: scarceBytes})
+	senders, chatter := startSignallingMembers(c, room, 2), startSignallingMembers(c, "chat", 1)[0]
+	sendLargeData(c, senders, 10)
+	chatter.SendData("hello")
+	waitForDataCount(c, 50*time.Millisecond, 1, chatter)
+	c.WaitUntil(100*time.Millisecond, "a join overtakes the waiting messages", c.NewClient(room).Start().IsAttached)
+	if senders[0].GetPendingCount() == 0 {
+		t.Fatal("every message has its echo, expected a backlog")
 	}
 }
 
@@ -142,7 +158,7 @@ func TestSendersWaitForTheByteBudgetWithoutAStandby(t *testing.T) {
 	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 1, DataRates: datalog.Rates{BytesPerSecond: 20_000}})
 	clients := startSignallingMembers(c, room, 2)
-	expected := sendNumberedData(c, clients[0], referencedText, 50, 0)
+	expected := sendNumberedData(c, clients[0], mediumText, 50, 0)
 	c.Loop.RunFor(2 * time.Second)
 	if count := len(clients[1].Data); count == len(expected) {
 		t.Fatalf("all %d messages arrived within 2 s, expected 20 KB a second", count)
@@ -167,8 +183,7 @@ func TestBacklogBehindSilentStandbysGetsTheIdleNodesBudget(t *testing.T) {
 	waitForDataCount(c, 6*time.Second, 12, clients...)
 }
 
-// One member or process fails at a time, so some holder has each payload.
-func TestRandomFaultsLoseNoReferencedMessage(t *testing.T) {
+func TestRandomFaultsLoseNoMessageBeyondTheByteBudget(t *testing.T) {
 	t.Parallel()
 	for seed := range *scheduleCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -178,7 +193,7 @@ func TestRandomFaultsLoseNoReferencedMessage(t *testing.T) {
 			clients, sentCount := c.StartRoom(room, 4), 0
 			timer := c.Loop.RunEvery(100*time.Millisecond, func() {
 				sentCount++
-				clients[random.IntN(3)].SendData(fmt.Sprint(sentCount, referencedText))
+				clients[random.IntN(3)].SendData(fmt.Sprint(sentCount, mediumText))
 			})
 			for range 4 {
 				clients[3].IsOffline = true
@@ -189,7 +204,7 @@ func TestRandomFaultsLoseNoReferencedMessage(t *testing.T) {
 				c.Loop.RunFor(time.Duration(1000+random.IntN(2000)) * time.Millisecond)
 			}
 			timer.Stop()
-			c.WaitUntil(20*time.Second, "every message arrives", func() bool {
+			c.WaitUntil(time.Minute, "every message arrives", func() bool {
 				removeAcknowledgements(clients)
 				return !slices.ContainsFunc(clients, func(member *client) bool { return len(member.Data) < sentCount })
 			})

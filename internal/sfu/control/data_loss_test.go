@@ -29,7 +29,7 @@ func TestOwnerStoresItsMessagesAgainAfterALossOfTheStore(t *testing.T) {
 
 func TestNewMessagesDoNotWaitForTheByteBudgetToStoreALostLog(t *testing.T) {
 	t.Parallel()
-	c, clients, expected := startRoomWithReferences(t, 3)
+	c, clients, expected := startRoomBeyondBudget(t, 3)
 	loseStore(c, memstore.New())
 	expected = append(expected, sendNumberedData(c, clients[0], "later ", 1, 8*time.Second)...)
 	checkDataTexts(t, expected, clients[:2]...)
@@ -105,9 +105,9 @@ func TestChangeOfOwnerDuringALossOfTheStoreLosesNoMessage(t *testing.T) {
 	}
 }
 
-func TestReferencedMessagesSurviveALossOfTheStoreWithTheOwner(t *testing.T) {
+func TestLargeMessagesSurviveALossOfTheStoreWithTheOwner(t *testing.T) {
 	t.Parallel()
-	c, clients, expected := startRoomWithReferences(t, 3)
+	c, clients, expected := startRoomBeyondBudget(t, 3)
 	loseStoreWithOwner(c)
 	clients[2].IsOffline = false
 	c.Loop.RunFor(5 * time.Second)

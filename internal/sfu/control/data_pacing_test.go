@@ -18,9 +18,6 @@ const maxBurstBytes = 1 << 20
 // countPayloadBytes returns the size of the texts that envelope takes to another node.
 func countPayloadBytes(envelope *wire.Envelope) (byteCount int) {
 	if message := envelope.Payloads; message != nil {
-		for _, payload := range slices.Concat(message.Copy, message.Reply) {
-			byteCount += len(payload.Message.Data.Text)
-		}
 		for _, fragment := range message.Fragments {
 			byteCount += len(fragment.Bytes)
 		}

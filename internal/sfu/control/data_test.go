@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/sfu/datalog"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -229,7 +230,7 @@ func TestOnlyMemberThatMissedExpiredMessagesIsTold(t *testing.T) {
 	t.Parallel()
 	for _, hasTakeover := range []bool{false, true} {
 		t.Run(fmt.Sprint("takeover ", hasTakeover), func(t *testing.T) {
-			c := controltest.New(t, controltest.Options{NodeCount: 4})
+			c := controltest.New(t, controltest.Options{NodeCount: 4, DataRates: datalog.Rates{BytesPerSecond: 100_000_000}})
 			clients := c.StartRoom(room, 20)
 			absent, unaddressed, present := clients[0], clients[1], clients[2]
 			absent.IsOffline, unaddressed.IsOffline = true, true

@@ -159,7 +159,7 @@ func New(config Config) *Node {
 		Clock: n.clock, GetGeneration: n.store.GetOpenRecord, IsStoreFailing: n.store.IsFailing,
 		IsStoreRecovering: n.store.IsRecovering, IsAnyRegionCutOff: n.isAnyRegionCutOff,
 		SettleOutage: func() { n.creditOutage(0) }, TrackRetirement: n.trackRetirement, SendDismissal: n.sendDismissal,
-		DataRates: config.DataRates, GetPayloadCache: n.payloads.GetCache, PostEvent: config.PostRoomEvent,
+		DataRates: config.DataRates, GetMirror: n.payloads.GetMirror, PostEvent: config.PostRoomEvent,
 	})
 	n.mediaPath = detector.NewMediaPath(n.loop, n.monitor.GetRunningTime, n.logger)
 	n.startScheduler()

@@ -7,7 +7,6 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
-	"github.com/curvato/steadycall/internal/sfu/datalog"
 	"github.com/curvato/steadycall/internal/sfu/replication"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -24,7 +23,7 @@ func (n *Node) startReplication() {
 		HasNoInput: func() bool { return n.cluster.HasNoInput() },
 		IsDraining: func() bool { return n.moves.IsDraining() },
 	})
-	n.payloads = replication.NewPayloads(n.peers, n.retirements, n.isRoomHeld)
+	n.payloads = replication.NewPayloads(n.peers, n.isRoomHeld)
 }
 
 func (n *Node) updateWatches() {
@@ -86,7 +85,6 @@ func (r *ownedRoom) newStandbyGroup() *replication.Group {
 type replicatedRoom struct{ *ownedRoom }
 
 func (r replicatedRoom) GetWriter() *roster.Writer   { return r.roster.GetWriter() }
-func (r replicatedRoom) GetDataLog() *datalog.Log    { return r.roster.GetDataLog() }
 func (r replicatedRoom) GetReservedCount() int       { return r.reservedCount }
 func (r replicatedRoom) HasWaitingRestriction() bool { return r.roster.HasWaitingRestriction() }
 func (r replicatedRoom) HasStoredRestriction() bool  { return r.roster.HasStoredRestriction() }
@@ -118,6 +116,3 @@ func (r replicatedRoom) HandleAppointment() {
 	r.mover.HandleAppointment()
 	r.updateCounts()
 }
-
-func (r replicatedRoom) HandlePayloadAck()      { r.roster.HandlePayloadAck() }
-func (r replicatedRoom) HandleFetchedPayloads() { r.roster.HandleFetchedPayloads() }

@@ -127,7 +127,7 @@ func (r *ownedRoom) installWriter(previous roster.Header, writer *roster.Writer)
 		}
 	}
 	r.announceClaim(previous.Owner)
-	r.roster.LoadRoster(previous)
+	r.roster.LoadRoster()
 	r.sections.RunTick()
 }
 

@@ -120,7 +120,6 @@ func (s *standbyRoom) applyReplication(message *wire.Replication) {
 	s.setReservedCount(message.ReservedCount, message.IsSecond())
 	s.node.workers.SetExpectedCount(s.key, message.ReservedCount)
 	s.replica.Apply(message, s.node.loop.Now())
-	s.node.payloads.RemoveThrough(s.key.Name, message.Data.PrunedIndex)
 }
 
 func (s *standbyRoom) sendPath(path *wire.StandbyPath) {

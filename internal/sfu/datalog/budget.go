@@ -19,8 +19,12 @@ const (
 	// the random arrivals of ordinary chat would wait in a large cluster.
 	minBurstEntries = 16
 	minBurstBytes   = 64 << 10
-	// smallBatchBytes of messages are always stored, because their reference would be about as large.
+	// smallBatchBytes of messages never wait for the byte budget, so that bulk transfers do not delay chat. The budget of
+	// entries bounds them.
 	smallBatchBytes = 1 << 10
+	// A room's turn takes minTurnBytes even if that causes a debt. With only the tokens of the moment, each turn would
+	// take one message, and a room with short texts would get a fraction of the bytes of one with long texts.
+	minTurnBytes = 32 << 10
 	// MaxEntryBytes bounds the messages of one entry. A join waits for at most one such entry.
 	MaxEntryBytes = 256 << 10
 	// MaxSharedEntryBytes replaces it for the messages that accompany a roster change.
@@ -108,7 +112,10 @@ func (b *Budget) GetInlineBytes(waitingBytes int) int {
 	if waitingBytes <= smallBatchBytes {
 		return waitingBytes
 	}
-	return min(waitingBytes, max(0, int(b.bytes.tokens)))
+	if b.bytes.tokens <= 0 {
+		return 0
+	}
+	return min(waitingBytes, int(max(b.bytes.tokens, min(minTurnBytes, b.bytes.clusterRate/2))))
 }
 
 // TakeBytes charges byteCount, or returns an unused part if it is negative. A small batch causes no debt, which could

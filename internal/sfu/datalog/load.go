@@ -34,7 +34,7 @@ type loader struct {
 
 // Open starts the log of the owner whose claim has committed header. status is from the previous owner, or zero.
 // Until IsLoaded, the caller passes HandlePage the Writer's FirstMessagePage, and then the result of each GetNextRead.
-func Open(header roster.Header, status wire.DataStatus, cache *PayloadCache) *Log {
+func Open(header roster.Header, status wire.DataStatus, mirror *Mirror) *Log {
 	return &Log{
 		room: header.Room, creationTime: header.CreationTime, owner: header.Owner, position: header.Messages,
 		generationHash: header.Messages.GenerationHash, forkIndex: header.Messages.ForkIndex,
@@ -42,7 +42,7 @@ func Open(header roster.Header, status wire.DataStatus, cache *PayloadCache) *Lo
 		loader: &loader{
 			nextOffset: header.Messages.StartOffset, lastMemberID: protocol.MemberID(header.Version), clock: status.Clock,
 		},
-		cache:     cache,
+		mirror:    mirror,
 		retention: retention{endTime: status.RetentionEndTime},
 	}
 }
@@ -115,7 +115,7 @@ func (l *Log) loadEntry(stored store.Entry) error {
 	}
 	var records []record
 	if decoded.Summary != nil {
-		records = append(records, newPlaceholder(decoded.Summary, decoded.Reference))
+		records = append(records, newPlaceholder(decoded.Summary))
 	}
 	for _, message := range decoded.Messages {
 		records = append(records, newRecord(message))
@@ -139,7 +139,7 @@ func (l *Log) loadEntry(stored store.Entry) error {
 }
 
 func (l *Log) mirrorValue(key wire.MessageKey, value []byte) {
-	l.cache.Mirror.addValue(l.creationTime, key, value)
+	l.mirror.addValue(l.creationTime, key, value)
 }
 
 // loadRecord skips a record that the summary covers. A summary can end within an entry.

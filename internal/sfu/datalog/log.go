@@ -4,8 +4,7 @@
 // transaction, which compares the room's header. Only after HandleCommit does FindNext return them, for delivery
 // and echo. A later owner loads the same log, so no decision here depends on which nodes seem to be alive.
 //
-// An entry contains its messages while the Budget allows. Otherwise every holder of the room first acknowledges
-// them into its PayloadCache, and the entry has a reference: those holders, and a summary of the messages.
+// An entry contains its messages, so a message waits until the Budget allows its bytes.
 //
 // Every holder also keeps the committed keys in a Mirror, and writes them back in a Report if the store loses them.
 //
@@ -49,8 +48,6 @@ type record struct {
 	roster.StoredMessage
 	// summary is set in a placeholder.
 	summary *summary
-	// reference is set if the payload is outside the store. In a placeholder it means that the payload is awaited.
-	reference *reference
 	// sortedRecipients is Data.To in order, which bounds the search for each of a room's members.
 	sortedRecipients []protocol.MemberID
 	byteCount        int
@@ -72,8 +69,6 @@ func (r *record) isFor(member protocol.MemberID) bool {
 	return member == r.Data.From || member <= r.LastMemberID && (isNamed || len(r.sortedRecipients) == 0)
 }
 
-func (r *record) isAwaited() bool { return r.summary != nil && r.reference != nil }
-
 // Log is one owner's view of a room's messages.
 type Log struct {
 	room         string
@@ -82,8 +77,8 @@ type Log struct {
 	// position is the committed one.
 	position roster.MessagePosition
 	loader   *loader
-	// cache is the node's, and outlives the Log.
-	cache *PayloadCache
+	// mirror is the node's, and outlives the Log.
+	mirror *Mirror
 
 	// records is in index order. Those after committedIndex are pending.
 	records []record
@@ -93,8 +88,6 @@ type Log struct {
 	// expired covers the messages before records, and committed all up to committedIndex.
 	expired, committed summary
 	pendingSequences   map[protocol.MemberID]uint32
-	// copyIndex is the last pending message that is offered to the standbys.
-	copyIndex uint64
 
 	retainedBytes, pendingBytes, deliveredBytes int
 	retention                                   retention
@@ -190,7 +183,7 @@ type Step struct {
 	IsGap bool
 	// AcknowledgedSequence is that of the member's last own message whose echo is unavailable, or 0.
 	AcknowledgedSequence uint32
-	// IsAtEnd means that nothing follows Index until the next commit, or until a payload is found or given up.
+	// IsAtEnd means that nothing follows Index until the next commit.
 	IsAtEnd bool
 }
 
@@ -210,9 +203,6 @@ func (l *Log) FindNext(member protocol.MemberID, index uint64) Step {
 	records := l.listBetween(step.Index, l.committedIndex)
 	for position := range records[:min(len(records), maxScanCount)] {
 		switch record := &records[position]; {
-		case record.isAwaited() && record.summary.concerns(member, step.Index):
-			step.IsAtEnd = true
-			return step
 		case record.summary != nil:
 			step.skipSummary(member, record.summary)
 		case !record.isFor(member):

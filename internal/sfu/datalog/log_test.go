@@ -21,20 +21,20 @@ import (
 
 const room = "room"
 
-// fixture is a room with successive owners, and one standby's cache that each of them inherits.
+// fixture is a room with successive owners, and one standby's mirror that each of them inherits.
 type fixture struct {
 	t        *testing.T
 	now      eventloop.Time
 	database *memstore.Database
 	header   roster.Header
 	log      *Log
-	cache    *PayloadCache
+	mirror   *Mirror
 	// generationID is empty until the store has been lost.
 	generationID string
 }
 
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{t: t, now: 1, database: memstore.New(), cache: &PayloadCache{}}
+	f := &fixture{t: t, now: 1, database: memstore.New(), mirror: &Mirror{}}
 	f.header = roster.Header{Room: room, Version: 3, Messages: roster.MessagePosition{IsTracked: true}}
 	f.claim(wire.DataStatus{})
 	return f
@@ -46,7 +46,7 @@ func (f *fixture) read(operations ...store.Operation) []store.Entry {
 
 func (f *fixture) claim(status wire.DataStatus) {
 	f.header.Owner = roster.Grant{Address: "owner", Epoch: f.header.Owner.Epoch + 1}
-	if f.log = Open(f.header, status, f.cache); f.generationID != "" {
+	if f.log = Open(f.header, status, f.mirror); f.generationID != "" {
 		f.log.SetGeneration(f.generationID)
 	}
 	for page := f.read(store.Operation{Key: roster.GetMessageSummaryKey(room)}); !f.log.IsLoaded(); page = nil {
@@ -80,17 +80,8 @@ func (f *fixture) send(sender protocol.MemberID, text string, to ...protocol.Mem
 }
 
 // startWrite applies the next write to the store, without telling the log. It reports whether there was one.
-func (f *fixture) startWrite(isByReference bool) bool {
-	limits := Limits{InlineBytes: MaxEntryBytes, Holders: []roster.Grant{f.header.Owner, {Address: "standby"}}}
-	if isByReference {
-		f.log.OfferPending()
-		payloads, lastIndex := f.log.ListCopies(limits.Holders[1], 0, math.MaxInt)
-		for _, payload := range payloads {
-			f.cache.AddPayload(payload)
-		}
-		limits.InlineBytes, limits.CopiedIndex = 0, lastIndex
-	}
-	built := f.log.BuildWrite(f.now, limits, func(protocol.MemberID) bool { return true })
+func (f *fixture) startWrite() bool {
+	built := f.log.BuildWrite(f.now, MaxEntryBytes, func(protocol.MemberID) bool { return true })
 	if built != nil {
 		if len(built.Operations) > roster.MaxMessageOperations {
 			f.t.Fatalf("the write has %d operations, the limit is %d", len(built.Operations), roster.MaxMessageOperations)
@@ -101,8 +92,8 @@ func (f *fixture) startWrite(isByReference bool) bool {
 	return built != nil
 }
 
-func (f *fixture) flush(isByReference bool) {
-	for f.startWrite(isByReference) {
+func (f *fixture) flush() {
+	for f.startWrite() {
 		f.log.HandleCommit(f.now)
 	}
 }
@@ -119,11 +110,6 @@ func (f *fixture) report(mirror *Mirror) (putCount int) {
 		}
 	}
 	return putCount
-}
-
-func (f *fixture) resolve(areHoldersRetired bool) AwaitedPayloads {
-	awaited, _ := f.log.ResolvePayloads(nil, func(roster.Grant) bool { return areHoldersRetired })
-	return awaited
 }
 
 // readAll returns the steps of member after index that are not empty.
@@ -169,7 +155,7 @@ func TestPackageDependsOnNoFailureDetection(t *testing.T) {
 func TestMessageIsVisibleOnlyAfterItsCommit(t *testing.T) {
 	f := newFixture(t)
 	f.send(1, "a")
-	f.startWrite(false)
+	f.startWrite()
 	f.send(1, "b")
 	f.checkReceived(1, "")
 	f.log.HandleCommit(f.now)
@@ -180,7 +166,7 @@ func TestMessageIsVisibleOnlyAfterItsCommit(t *testing.T) {
 func TestNextOwnerContinuesAWriteWhoseReplyWasLost(t *testing.T) {
 	f := newFixture(t)
 	f.send(1, "a")
-	f.startWrite(false)
+	f.startWrite()
 	f.send(1, "unwritten")
 	f.claim(wire.DataStatus{})
 	if actual := f.log.GetAcceptedSequence(1); actual != 1 {
@@ -194,12 +180,12 @@ func TestExpiredMessagesAreAGapOnlyForTheirRecipients(t *testing.T) {
 	f.send(1, "to all")
 	f.header.Version = 5
 	f.send(1, "private", 4, 6)
-	f.flush(false)
+	f.flush()
 	f.now = f.now.Add(Retention + time.Second)
 	f.log.ExpireByAge(f.now)
 	f.now = f.now.Add(maxPruneDelay)
 	f.header.Version = 6
-	f.flush(false)
+	f.flush()
 	if entries := f.read(schema.NewPrefixOperation(store.Get, roster.GetMessagePrefix(room))); len(entries) != 1 {
 		t.Fatalf("the store has %d keys, expected only the summary", len(entries))
 	}
@@ -209,56 +195,11 @@ func TestExpiredMessagesAreAGapOnlyForTheirRecipients(t *testing.T) {
 	}
 }
 
-func TestReferenceNeedsAStandbyAndEveryAcknowledgement(t *testing.T) {
-	f := newFixture(t)
-	f.send(1, "a")
-	f.log.OfferPending()
-	holders, index := []roster.Grant{f.header.Owner, {Address: "standby"}}, f.log.GetLastIndex()
-	for _, limits := range []Limits{{Holders: holders[:1], CopiedIndex: index}, {Holders: holders, CopiedIndex: index - 1}} {
-		if f.log.CanWrite(f.now, limits) || f.log.BuildWrite(f.now, limits, nil) != nil {
-			t.Fatalf("the log writes within %+v", limits)
-		}
-	}
-}
-
-func TestReaderAwaitsAPayloadUntilItIsFoundExpiresOrItsHoldersAreRetired(t *testing.T) {
-	for name, test := range map[string]struct {
-		endWait  func(f *fixture, holder *PayloadCache)
-		expected string
-	}{
-		"found": {func(f *fixture, holder *PayloadCache) {
-			for _, payload := range holder.ListPayloads(f.resolve(false).Ranges) {
-				f.cache.AddPayload(payload)
-			}
-			f.resolve(false)
-		}, "referenced later"},
-		"retired": {func(f *fixture, _ *PayloadCache) { f.resolve(true) }, "gap later"},
-		"expired": {func(f *fixture, _ *PayloadCache) { f.log.ExpireByAge(f.now.Add(Retention)) }, "gap later"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t)
-			f.send(1, "referenced", 2)
-			f.flush(true)
-			holder := f.cache
-			f.cache, f.now = &PayloadCache{}, f.now.Add(time.Second)
-			f.send(3, "later")
-			f.flush(false)
-			f.claim(wire.DataStatus{})
-			f.resolve(false)
-			f.checkReceived(2, "")
-			f.checkReceived(3, "later")
-			test.endWait(f, holder)
-			f.checkReceived(2, test.expected)
-			f.checkReceived(3, "later")
-		})
-	}
-}
-
 func TestMissingEntryIsAGapOnlyBeforeItsEnd(t *testing.T) {
 	f := newFixture(t)
 	for _, text := range []string{"a", "b", "c"} {
 		f.send(1, text)
-		f.flush(false)
+		f.flush()
 	}
 	entries := f.read(roster.NewMessagePageRead(room, 0))
 	f.read(store.Operation{Kind: store.Delete, Key: entries[1].Key})
@@ -275,7 +216,7 @@ func TestEscapesDoNotEnlargeAnEntry(t *testing.T) {
 	for range 100 {
 		f.send(1, strings.Repeat("<", protocol.MaxDataBytes))
 	}
-	f.startWrite(false)
+	f.startWrite()
 	if actual := f.header.Messages.EndOffset; actual > 2*MaxEntryBytes {
 		t.Fatalf("the entry has %d bytes, the limit is %d", actual, 2*MaxEntryBytes)
 	}
@@ -295,16 +236,15 @@ func TestRandomHistoriesGiveAGapExactlyForMissedMessages(t *testing.T) {
 			case 1:
 				f.now = f.now.Add(time.Duration(random.IntN(50)) * time.Second)
 				f.log.ExpireByAge(f.now)
-				f.flush(false)
+				f.flush()
 			case 2:
 				if random.IntN(2) == 0 {
-					f.cache = &PayloadCache{}
+					f.mirror = &Mirror{}
 				}
 				f.claim(f.log.GetStatus(f.now))
-				f.resolve(random.IntN(2) == 0)
 			case 3:
 				f.database.Restore(memstore.New())
-				f.report(&f.cache.Mirror)
+				f.report(f.mirror)
 			case 4, 5:
 				member := pickMember()
 				indexes[member] = checkSteps(t, seed, member, indexes[member], f.readAll(member, indexes[member]), committed)
@@ -313,10 +253,9 @@ func TestRandomHistoriesGiveAGapExactlyForMissedMessages(t *testing.T) {
 					f.send(pickMember(), "text", []protocol.MemberID{pickMember(), pickMember() + 1}[:random.IntN(3)]...)
 					committed = append(committed, f.log.records[len(f.log.records)-1].StoredMessage)
 				}
-				f.flush(random.IntN(2) == 0)
+				f.flush()
 			}
 		}
-		f.resolve(true)
 		for member := protocol.MemberID(1); uint64(member) <= f.header.Version; member++ {
 			index := checkSteps(t, seed, member, indexes[member], f.readAll(member, indexes[member]), committed)
 			if missed := listExpected(member, index, math.MaxUint64, committed); len(missed) > 0 {

@@ -50,8 +50,6 @@ func (l *Log) IsKnownIndex(index uint64) bool {
 		return true
 	case next[0].isLoss():
 		return l.IsLostIndex(index)
-	case next[0].isAwaited():
-		return next[0].reference.FirstIndex <= index
 	default:
 		return next[0].summary != nil
 	}
@@ -79,5 +77,5 @@ func (l *Log) FindKnownIndex(maxIndex uint64) uint64 {
 
 // isLoss reports whether r is a result of newLossRecord.
 func (r *record) isLoss() bool {
-	return r.summary != nil && r.summary.Broadcasts[0].Index != 0 && r.summary.Broadcasts[0].From == 0
+	return r.summary != nil && r.summary.Broadcasts[0].Index != 0 && r.summary.Broadcasts[0].From == 0 && len(r.summary.Members) == 0
 }

@@ -28,15 +28,15 @@ func TestReportsRestoreTheUnionOfTheMirrors(t *testing.T) {
 	for index := range messageCount {
 		texts = append(texts, fmt.Sprint("text", index))
 		f.send(1, texts[index])
-		if f.flush(false); index == messageCount/2 {
-			middlePosition = f.cache.Mirror.GetEndPosition()
+		if f.flush(); index == messageCount/2 {
+			middlePosition = f.mirror.GetEndPosition()
 		}
 	}
 	var early, late Mirror
-	copyMirror(&f.cache.Mirror, &early, 0, middlePosition+5, 37)
-	copyMirror(&f.cache.Mirror, &late, middlePosition-5, f.cache.Mirror.GetEndPosition(), 1000)
+	copyMirror(f.mirror, &early, 0, middlePosition+5, 37)
+	copyMirror(f.mirror, &late, middlePosition-5, f.mirror.GetEndPosition(), 1000)
 	f.database.Restore(memstore.New())
-	if actual := f.report(&late) + f.report(&early) + f.report(&f.cache.Mirror); actual != messageCount {
+	if actual := f.report(&late) + f.report(&early) + f.report(f.mirror); actual != messageCount {
 		t.Fatalf("the reports have written %d keys, expected %d", actual, messageCount)
 	}
 	f.claim(wire.DataStatus{})
@@ -48,12 +48,12 @@ func TestReportedSummaryKeepsTheSequencesOfExpiredMessages(t *testing.T) {
 	var outdated, current Mirror
 	for _, mirror := range []*Mirror{&outdated, &current} {
 		f.send(1, "expired")
-		f.flush(false)
+		f.flush()
 		f.now = f.now.Add(2 * Retention)
 		f.log.ExpireByAge(f.now)
 		f.now = f.now.Add(maxPruneDelay)
-		f.flush(false)
-		copyMirror(&f.cache.Mirror, mirror, 0, f.cache.Mirror.GetEndPosition(), 10)
+		f.flush()
+		copyMirror(f.mirror, mirror, 0, f.mirror.GetEndPosition(), 10)
 	}
 	f.database.Restore(memstore.New())
 	for _, mirror := range []*Mirror{&outdated, &current, &outdated} {
@@ -66,16 +66,16 @@ func TestReportedSummaryKeepsTheSequencesOfExpiredMessages(t *testing.T) {
 func TestEpochThatRepeatsInALaterGenerationRepeatsNoIndex(t *testing.T) {
 	f := newFixture(t)
 	f.send(1, "common")
-	f.flush(false)
+	f.flush()
 	header, image, commonIndex := f.header, memstore.New(), f.log.GetCommittedIndex()
 	image.Restore(f.database)
 	var indexes []uint64
 	for _, f.generationID = range []string{"first", "second", "third"} {
-		f.header, f.cache = header, &PayloadCache{}
+		f.header, f.mirror = header, &Mirror{}
 		f.database.Restore(image)
 		f.claim(wire.DataStatus{})
 		f.send(1, f.generationID)
-		f.flush(false)
+		f.flush()
 		for _, lostIndex := range indexes {
 			if f.log.IsKnownIndex(lostIndex) || f.log.FindCommonIndex(lostIndex) != commonIndex {
 				t.Fatalf("generation %q knows index %d, or does not continue from %d", f.generationID, lostIndex, commonIndex)

@@ -55,17 +55,17 @@ func (l *Log) setClock(now eventloop.Time, clock time.Duration) {
 
 // GetStatus returns what a standby needs to continue the retention.
 func (l *Log) GetStatus(now eventloop.Time) wire.DataStatus {
-	return wire.DataStatus{Clock: l.getClock(now), RetentionEndTime: l.retention.endTime, PrunedIndex: l.retention.prunedIndex}
+	return wire.DataStatus{Clock: l.getClock(now), RetentionEndTime: l.retention.endTime}
 }
 
 // IsEmpty reports whether the log has no pending or retained message.
 func (l *Log) IsEmpty() bool { return len(l.records) == 0 }
 
 // HandleReaderPosition takes the position of a connected client. No message expires by age while one is far behind,
-// nor for Retention after that. A client that awaits a payload does not count, or it would wait forever.
+// nor for Retention after that.
 func (l *Log) HandleReaderPosition(now eventloop.Time, index uint64) {
 	unread := l.listBetween(index, l.committedIndex)
-	if len(unread) > 0 && !unread[0].isAwaited() && l.getClock(now)-unread[0].commitTime >= minReplayAge {
+	if len(unread) > 0 && l.getClock(now)-unread[0].commitTime >= minReplayAge {
 		l.retention.endTime = l.getClock(now) + Retention
 	}
 }
@@ -74,18 +74,12 @@ func (l *Log) HandleReaderPosition(now eventloop.Time, index uint64) {
 func (l *Log) ExpireByAge(now eventloop.Time) bool {
 	clock := l.getClock(now)
 	return l.expireWhile(now, func(oldest *record) bool {
-		return clock-oldest.commitTime > Retention && (clock >= l.retention.endTime || oldest.isAwaited())
+		return clock-oldest.commitTime > Retention && clock >= l.retention.endTime
 	})
 }
 
 func (l *Log) expireBySize(now eventloop.Time) {
-	l.expireWhile(now, func(oldest *record) bool {
-		if oldest.summary != nil {
-			// The later messages of a placeholder may be within the limit.
-			return l.retainedBytes-oldest.byteCount >= maxRetainedBytes
-		}
-		return l.retainedBytes > maxRetainedBytes
-	})
+	l.expireWhile(now, func(*record) bool { return l.retainedBytes > maxRetainedBytes })
 }
 
 func (l *Log) expireWhile(now eventloop.Time, isExpired func(oldest *record) bool) (hasExpired bool) {

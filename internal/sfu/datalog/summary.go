@@ -40,15 +40,12 @@ type memberMark struct {
 func newLossRecord(index uint64, lastMemberID protocol.MemberID) record {
 	lost := &summary{LastIndex: index, LastMemberID: lastMemberID}
 	lost.addBroadcast(broadcastMark{Index: index, LastMemberID: lastMemberID})
-	return newPlaceholder(lost, nil)
+	return newPlaceholder(lost)
 }
 
-func newPlaceholder(messages *summary, holders *reference) record {
-	placeholder := record{summary: messages, reference: holders, byteCount: messageOverheadBytes}
+func newPlaceholder(messages *summary) record {
+	placeholder := record{summary: messages, byteCount: messageOverheadBytes}
 	placeholder.Data.Index, placeholder.LastMemberID = messages.LastIndex, messages.LastMemberID
-	if holders != nil {
-		placeholder.byteCount = holders.ByteCount
-	}
 	return placeholder
 }
 

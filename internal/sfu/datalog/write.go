@@ -21,9 +21,8 @@ type entry[Message any] struct {
 	// Time is on the log's clock.
 	Time     time.Duration `json:"time"`
 	Messages []Message     `json:"messages,omitempty"`
-	Summary  *summary      `json:"summary,omitempty"`
-	// Reference accompanies a Summary unless the payloads are lost.
-	Reference *reference `json:"reference,omitempty"`
+	// Summary stands for lost messages.
+	Summary *summary `json:"summary,omitempty"`
 }
 
 // write is the effect of the MessageWrite in flight.
@@ -32,19 +31,9 @@ type write struct {
 	startTime time.Duration
 	// lastIndex is storedIndex after the write.
 	lastIndex   uint64
-	reference   *reference
 	prunedIndex uint64
 	// entryValue and summaryValue are nil unless the write has them.
 	entryValue, summaryValue []byte
-}
-
-// Limits says what one write may contain.
-type Limits struct {
-	// InlineBytes bounds the messages that are stored. If it is positive, the first message always fits.
-	InlineBytes int
-	// Holders are the owner and its standbys, which have all acknowledged the pending messages up to CopiedIndex.
-	Holders     []roster.Grant
-	CopiedIndex uint64
 }
 
 // NeedsWrite reports whether the log has work for a transaction of its own.
@@ -61,9 +50,9 @@ func (l *Log) isVerifiedAt(storedIndex uint64) bool {
 	return l.isVerified && storedIndex >= l.verifiedIndex
 }
 
-// CanWrite reports whether BuildWrite would make progress within limits.
-func (l *Log) CanWrite(now eventloop.Time, limits Limits) bool {
-	return l.NeedsWrite(now) && (limits.InlineBytes > 0 || len(l.listReferable(limits)) > 0 || l.hasDueMaintenance(now))
+// CanWrite reports whether BuildWrite would make progress with maxBytes.
+func (l *Log) CanWrite(now eventloop.Time, maxBytes int) bool {
+	return l.NeedsWrite(now) && (maxBytes > 0 || l.hasDueMaintenance(now))
 }
 
 // GetUnstoredBytes returns the size of the messages that wait for a write.
@@ -75,31 +64,10 @@ func (l *Log) GetUnstoredBytes() int {
 	return byteCount
 }
 
-// listReferable returns the records that the next entry may have by reference, which needs a standby.
-func (l *Log) listReferable(limits Limits) []record {
-	if len(limits.Holders) < 2 || l.storedIndex < l.committedIndex {
-		return nil
-	}
-	return l.listBetween(l.storedIndex, min(limits.CopiedIndex, l.copyIndex))
-}
-
-// countReferable returns how many of records fit one reference.
-func countReferable(records []record) int {
-	recipientCount := 0
-	for position := range records {
-		record := &records[position]
-		recipientCount += len(record.Data.To)
-		isConsecutive := record.Data.Index == records[0].Data.Index+uint64(position)
-		if record.summary != nil || !isConsecutive || recipientCount > maxRecipientsPerCall {
-			return position
-		}
-	}
-	return len(records)
-}
-
 // BuildWrite returns the log's part of the next roster transaction, or nil. HandleCommit must follow a result before
-// the next call. isMember tells which members the summaries must still cover.
-func (l *Log) BuildWrite(now eventloop.Time, limits Limits, isMember func(protocol.MemberID) bool) *roster.MessageWrite {
+// the next call. isMember tells which members the summaries must still cover. maxBytes bounds the messages, and if it is
+// positive, the first one always fits.
+func (l *Log) BuildWrite(now eventloop.Time, maxBytes int, isMember func(protocol.MemberID) bool) *roster.MessageWrite {
 	if l.inFlight != nil {
 		panic("BuildWrite precedes the HandleCommit of the previous write")
 	}
@@ -116,7 +84,7 @@ func (l *Log) BuildWrite(now eventloop.Time, limits Limits, isMember func(protoc
 	if l.isPruneDue(now, sharedPruneDelay) {
 		operations = l.addPrune(next, isMember)
 	}
-	if built := l.buildEntry(next, limits, isMember); built != nil {
+	if built := l.buildEntry(next, maxBytes); built != nil {
 		put := schema.NewPut(roster.GetMessageEntryKey(l.room, next.position.EndOffset), built)
 		next.position.EndOffset += uint64(len(put.Value))
 		operations, next.entryValue = append(operations, put), put.Value
@@ -171,30 +139,18 @@ func (l *Log) buildDeletion() *roster.MessageWrite {
 	return &roster.MessageWrite{Position: position, Operations: operations}
 }
 
-// buildEntry takes the form that commits more messages, and on a tie stores them.
-func (l *Log) buildEntry(next *write, limits Limits, isMember func(protocol.MemberID) bool) *entry[json.RawMessage] {
+// buildEntry returns nil if no record fits.
+func (l *Log) buildEntry(next *write, maxBytes int) *entry[json.RawMessage] {
 	records := l.listAfter(l.storedIndex)
 	built := &entry[json.RawMessage]{PreviousIndex: l.storedIndex, Time: next.startTime}
 	if len(records) > 0 && records[0].summary != nil {
-		built.Summary, built.Reference, next.lastIndex = records[0].summary, records[0].reference, records[0].Data.Index
+		built.Summary, next.lastIndex = records[0].summary, records[0].Data.Index
 		return built
 	}
-	built.Messages = encodeMessages(records, limits.InlineBytes)
-	count := max(len(built.Messages), countReferable(l.listReferable(limits)))
-	if count == 0 {
+	if built.Messages = encodeMessages(records, maxBytes); len(built.Messages) == 0 {
 		return nil
 	}
-	if next.lastIndex = records[count-1].Data.Index; count == len(built.Messages) {
-		return built
-	}
-	next.reference = &reference{Holders: limits.Holders, FirstIndex: records[0].Data.Index}
-	built.Messages, built.Summary, built.Reference = nil, &summary{}, next.reference
-	for position := range count {
-		l.cache.AddPayload(wire.Payload{Epoch: l.owner.Epoch, Message: records[position].StoredMessage})
-		built.Summary.addRecord(&records[position])
-		next.reference.ByteCount += records[position].byteCount
-	}
-	built.Summary.removeFormerMembers(isMember)
+	next.lastIndex = records[len(built.Messages)-1].Data.Index
 	return built
 }
 
@@ -222,15 +178,8 @@ func (l *Log) HandleCommit(now eventloop.Time) {
 		l.retention.entries = append(l.retention.entries, storedEntry{l.position.EndOffset, committed.lastIndex})
 		l.mirrorValue(wire.MessageKey{Offset: l.position.EndOffset, LastIndex: committed.lastIndex}, committed.entryValue)
 	}
-	records := l.listBetween(l.storedIndex, committed.lastIndex)
-	for position := range records {
-		if record := &records[position]; record.summary == nil {
-			record.reference = committed.reference
-		}
-	}
 	l.inFlight, l.position, l.storedIndex = nil, committed.position, committed.lastIndex
 	l.retention.prunedIndex = committed.prunedIndex
-	l.cache.RemoveThrough(committed.prunedIndex)
 	l.commitRecords(now, committed.lastIndex)
 	l.expireBySize(now)
 }

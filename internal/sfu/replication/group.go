@@ -22,16 +22,14 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
-	"github.com/curvato/steadycall/internal/sfu/datalog"
 	"github.com/curvato/steadycall/internal/sfu/detector"
 	"github.com/curvato/steadycall/protocol"
 )
 
 // Source is the state that a Group replicates.
 type Source interface {
-	// GetWriter and GetDataLog return nil until the owner's claim has committed.
+	// GetWriter returns nil until the owner's claim has committed.
 	GetWriter() *roster.Writer
-	GetDataLog() *datalog.Log
 	// GetMember returns nil for a member that has left.
 	GetMember(id protocol.MemberID) *wire.MemberState
 	// IterateMembers yields the members in ID order.
@@ -64,10 +62,6 @@ type Observer interface {
 	HandleDrop(link *Link)
 	// HandleAppointment follows the commit of new grants, and precedes their first messages.
 	HandleAppointment()
-	// HandlePayloadAck means that GetHolders may return a higher index.
-	HandlePayloadAck()
-	// HandleFetchedPayloads means that the data log has more messages to deliver.
-	HandleFetchedPayloads()
 }
 
 // Group is the owner's set of standbys for one Source.
@@ -86,7 +80,6 @@ type Group struct {
 	// standbys is in epoch order. appointed replaces it once the new grants are committed.
 	standbys, appointed []*Link
 	lossTime            eventloop.Time
-	fetch               payloadFetch
 	// optionalWindow is the timer of the latest claimWindow that a restriction may end, or nil.
 	optionalWindow *eventloop.Timer
 	isClosed       bool

@@ -14,7 +14,6 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
-	"github.com/curvato/steadycall/internal/sfu/datalog"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/sfu/replication"
 	"github.com/curvato/steadycall/protocol"
@@ -32,7 +31,6 @@ type testOwner struct {
 }
 
 func (o *testOwner) GetWriter() *roster.Writer                     { return o.writer }
-func (o *testOwner) GetDataLog() *datalog.Log                      { return nil }
 func (o *testOwner) GetMember(protocol.MemberID) *wire.MemberState { return nil }
 func (o *testOwner) GetReservedCount() int                         { return 1 }
 func (o *testOwner) GetMove() replication.Move                     { return replication.Move{} }
@@ -42,8 +40,6 @@ func (o *testOwner) HasWaitingRestriction() bool                   { return fals
 func (o *testOwner) HasStoredRestriction() bool                    { return false }
 func (o *testOwner) HandleDrop(*replication.Link)                  {}
 func (o *testOwner) HandleAppointment()                            {}
-func (o *testOwner) HandlePayloadAck()                             {}
-func (o *testOwner) HandleFetchedPayloads()                        {}
 
 func (o *testOwner) IterateMembers() iter.Seq[*wire.MemberState] {
 	return slices.Values([]*wire.MemberState{})
@@ -88,7 +84,7 @@ func newOwner(t *testing.T, zones ...string) *testOwner {
 	loop.RunFor(time.Second)
 	o.group = replication.NewGroup(replication.GroupConfig{
 		Room: "room", Logger: slog.New(slog.DiscardHandler), Peers: peers, Source: o, Observer: o,
-		Payloads: replication.NewPayloads(peers, nil, func(string) bool { return true }),
+		Payloads: replication.NewPayloads(peers, func(string) bool { return true }),
 	})
 	o.group.CheckStandbys()
 	loop.RunFor(time.Second)

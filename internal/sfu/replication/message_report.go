@@ -42,7 +42,7 @@ func (r *messageReport) addRoom(room string) {
 
 func (r *messageReport) startRooms() {
 	for ; r.activeCount < maxReportedRooms && len(r.waiting) > 0; r.waiting = r.waiting[1:] {
-		if cache := r.payloads.caches[r.waiting[0]]; cache != nil && !cache.Mirror.IsEmpty() {
+		if cache := r.payloads.caches[r.waiting[0]]; cache != nil && !cache.IsEmpty() {
 			r.activeCount++
 			r.reportRoom(r.waiting[0], &cache.Mirror)
 		}

@@ -229,7 +229,7 @@ func (r *Room) runDataTick() {
 			r.sendCommittedData()
 		}
 	}
-	r.holders.RequestPayloads()
+	r.holders.ScheduleCopies()
 	r.requestDataWrite()
 }
 

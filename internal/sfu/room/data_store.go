@@ -51,10 +51,9 @@ type dataWrite struct {
 	reservedBytes int
 }
 
-// openDataLog follows the claim, which has replaced previous.
-func (r *Room) openDataLog(previous roster.Header) {
-	r.data.log = datalog.Open(r.writer.GetHeader(), r.data.inheritedStatus, r.service.config.GetPayloadCache(r.name))
-	r.holders.SetEarlierHolders(previous.ListHolders())
+// openDataLog follows the claim.
+func (r *Room) openDataLog() {
+	r.data.log = datalog.Open(r.writer.GetHeader(), r.data.inheritedStatus, r.service.config.GetMirror(r.name))
 	r.writer.Messages = r
 	r.setDataGeneration()
 	r.loadUnverifiedSenders()
@@ -79,7 +78,7 @@ func (r *Room) handleDataPage(page []store.Entry) {
 		r.readDataPage()
 		return
 	}
-	r.holders.RequestPayloads()
+	r.holders.ScheduleCopies()
 	r.verifyRecordedPositions()
 	for _, m := range r.members.ListValues() {
 		if m.attachment != nil {
@@ -111,23 +110,9 @@ func (r *Room) readDataPage() {
 	})
 }
 
-// HandlePayloadAck takes the news that a holder has acknowledged more payloads.
-func (r *Room) HandlePayloadAck() {
-	if r.data.write.isWaiting {
-		r.service.data.timer.SetNoLaterThan(r.loop.Now())
-	}
-}
-
-// HandleFetchedPayloads takes the news that payloads of earlier owners have arrived.
-func (r *Room) HandleFetchedPayloads() { r.loop.RunAfter(0, r.sendCommittedData) }
-
 // requestDataWrite gives the room a turn in the budget, if its log needs one.
 func (r *Room) requestDataWrite() {
 	d, write, log := r.service.data, &r.data.write, r.data.log
-	if r.isBeyondByteBudget() {
-		log.OfferPending()
-		r.holders.ScheduleCopies()
-	}
 	if !write.isWaiting && !write.isStaged && log.NeedsWrite(r.loop.Now()) {
 		write.isWaiting, d.waiting = true, append(d.waiting, r)
 		d.timer.SetNoLaterThan(r.loop.Now())
@@ -144,37 +129,19 @@ func (d *nodeData) startWrites() {
 			write.isWaiting = false
 			continue
 		}
-		limits := r.getDataLimits(min(budget.GetInlineBytes(log.GetUnstoredBytes()), datalog.MaxEntryBytes))
-		if !budget.HasEntry() || !log.CanWrite(now, limits) {
-			r.requestDataWrite()
+		maxBytes := min(budget.GetInlineBytes(log.GetUnstoredBytes()), datalog.MaxEntryBytes)
+		if !budget.HasEntry() || !log.CanWrite(now, maxBytes) {
 			remaining = append(remaining, r)
 			continue
 		}
 		budget.TakeEntry()
-		budget.TakeBytes(limits.InlineBytes)
-		*write = dataWrite{isStaged: true, reservedBytes: limits.InlineBytes}
+		budget.TakeBytes(maxBytes)
+		*write = dataWrite{isStaged: true, reservedBytes: maxBytes}
 		r.writer.StageHeader()
 	}
 	if d.waiting = remaining; len(remaining) > 0 {
 		d.timer.SetAfter(budgetPollInterval)
 	}
-}
-
-// isBeyondByteBudget reports whether the room has more unstored messages than the budget allows now.
-func (r *Room) isBeyondByteBudget() bool {
-	waitingBytes := r.data.log.GetUnstoredBytes()
-	return r.service.data.getBudget().GetInlineBytes(waitingBytes)+r.data.write.reservedBytes < waitingBytes
-}
-
-// getDataLimits lets an entry reference only what every holder of the staged header has acknowledged. Within the byte
-// budget it allows no reference, even if the backlog needs several entries: a referenced text is lost with its holders.
-func (r *Room) getDataLimits(inlineBytes int) datalog.Limits {
-	if !r.isBeyondByteBudget() {
-		return datalog.Limits{InlineBytes: inlineBytes}
-	}
-	standbys, copiedIndex := r.holders.GetHolders()
-	holders := append([]roster.Grant{r.getGrant()}, standbys...)
-	return datalog.Limits{InlineBytes: inlineBytes, Holders: holders, CopiedIndex: copiedIndex}
 }
 
 // TakeMessageWrite implements roster.MessageSource. Messages accompany any transaction without an entry of the budget.
@@ -190,8 +157,7 @@ func (r *Room) TakeMessageWrite() *roster.MessageWrite {
 	}
 	inlineBytes := min(max(write.reservedBytes, budget.GetInlineBytes(log.GetUnstoredBytes())), maxBytes)
 	write.isStaged, write.reservedBytes = false, 0
-	limits := r.getDataLimits(inlineBytes)
-	built := log.BuildWrite(r.loop.Now(), limits, func(id protocol.MemberID) bool { return id == 0 || r.members.Get(id) != nil })
+	built := log.BuildWrite(r.loop.Now(), inlineBytes, func(id protocol.MemberID) bool { return id == 0 || r.members.Get(id) != nil })
 	if built == nil {
 		if !r.isClosed {
 			r.requestDataWrite()

@@ -27,7 +27,6 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
-	"github.com/curvato/steadycall/internal/sfu/datalog"
 	"github.com/curvato/steadycall/internal/sfu/moderation"
 	"github.com/curvato/steadycall/internal/sfu/outbox"
 	"github.com/curvato/steadycall/internal/sfu/reaction"
@@ -85,11 +84,8 @@ type Holders interface {
 
 // PayloadHolders keep copies of the data messages.
 type PayloadHolders interface {
-	GetHolders() (holders []roster.Grant, copiedIndex uint64)
-	SetEarlierHolders(holders []roster.Grant)
 	ScheduleCopies()
 	ReplicateMessageCommit()
-	RequestPayloads()
 }
 
 // Room is one owner's term of a room.
@@ -163,9 +159,6 @@ func (r *Room) Inherit(rosterVersion uint64, dataStatus wire.DataStatus) {
 
 // GetWriter returns nil until SetWriter.
 func (r *Room) GetWriter() *roster.Writer { return r.writer }
-
-// GetDataLog returns nil until LoadRoster.
-func (r *Room) GetDataLog() *datalog.Log { return r.data.log }
 
 // GetOutbox returns the room's webhook events.
 func (r *Room) GetOutbox() *outbox.Outbox { return &r.outbox }

@@ -41,18 +41,15 @@ func (absentMedia) IsSettled(uint64) bool                      { return false }
 func (absentMedia) IsOfLaterOwner(uint64) bool                 { return false }
 func (absentMedia) QueryStats(func(wire.MemberStats))          {}
 
-func (absentHolders) MarkChanged(protocol.MemberID, bool)  {}
-func (absentHolders) SendChanges()                         {}
-func (absentHolders) CheckStandbys()                       {}
-func (absentHolders) IsAppointing() bool                   { return false }
-func (absentHolders) RunAfterReplication(done func())      { done() }
-func (absentHolders) RunAfterReplicatedCommit(func())      {}
-func (absentHolders) RequestVersionAcks(uint64)            {}
-func (absentHolders) GetHolders() ([]roster.Grant, uint64) { return nil, 0 }
-func (absentHolders) SetEarlierHolders([]roster.Grant)     {}
-func (absentHolders) ScheduleCopies()                      {}
-func (absentHolders) ReplicateMessageCommit()              {}
-func (absentHolders) RequestPayloads()                     {}
+func (absentHolders) MarkChanged(protocol.MemberID, bool) {}
+func (absentHolders) SendChanges()                        {}
+func (absentHolders) CheckStandbys()                      {}
+func (absentHolders) IsAppointing() bool                  { return false }
+func (absentHolders) RunAfterReplication(done func())     { done() }
+func (absentHolders) RunAfterReplicatedCommit(func())     {}
+func (absentHolders) RequestVersionAcks(uint64)           {}
+func (absentHolders) ScheduleCopies()                     {}
+func (absentHolders) ReplicateMessageCommit()             {}
 
 // testOwner is the Host and the Network of one Room with one gateway.
 type testOwner struct {
@@ -105,7 +102,7 @@ func newOwner(target memstore.Client, epoch profile.Epoch) *testOwner {
 		IsStoreRecovering: func() bool { return false },
 		SettleOutage:      func() {},
 		History:           calls.NewHistory(loop, slog.New(slog.DiscardHandler)),
-		GetPayloadCache:   func(string) *datalog.PayloadCache { return &datalog.PayloadCache{} },
+		GetMirror:         func(string) *datalog.Mirror { return &datalog.Mirror{} },
 	}).NewRoom("room", epoch, slog.New(slog.DiscardHandler), o, absentHolders{})
 	return o
 }
@@ -115,7 +112,7 @@ func (o *testOwner) claimRoom(epoch profile.Epoch) {
 		roster.Claim(o.store.Loop, o.store, header, newGrant(epoch), func(writer *roster.Writer, _ error) {
 			o.ReconcileMembers(writer, func() {
 				o.SetWriter(writer)
-				o.LoadRoster(header)
+				o.LoadRoster()
 			})
 		})
 	})

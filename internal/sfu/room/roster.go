@@ -48,9 +48,8 @@ func (r *Room) SetWriter(writer *roster.Writer) {
 }
 
 // LoadRoster removes the members that the committed roster lacks, and runs what waited for that roster.
-// previous is the header before the claim.
-func (r *Room) LoadRoster(previous roster.Header) {
-	r.openDataLog(previous)
+func (r *Room) LoadRoster() {
+	r.openDataLog()
 	for _, member := range r.members.ListValues() {
 		member.sendMissingChanges()
 		if r.writer.Committed.GetMember(member.state.Record.ID) == nil {

@@ -41,8 +41,8 @@ type Config struct {
 	Node    calls.Node
 	History *calls.History
 
-	DataRates       datalog.Rates
-	GetPayloadCache func(room string) *datalog.PayloadCache
+	DataRates datalog.Rates
+	GetMirror func(room string) *datalog.Mirror
 	// PostEvent is outbox.Config.PostEvent.
 	PostEvent func(event outbox.Event, done func(isRetryable bool, err error))
 }

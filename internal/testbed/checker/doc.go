@@ -120,7 +120,6 @@
 //     it has expired or lost its last copy, and a gap says so. For a destroyed message the gap may come later, or await its
 //     sender's timeout.
 //   - A gap is allowed only after a message's last copy was destroyed, after a loss of the store and a node during which a
-//     member leaves or vanishes, 60 s after the receiver's previous message was sent, or after two nodes have ended while
-//     the messages took over a quarter of the byte budget. load cannot see the copies, so it counts all as destroyed once
-//     the store and a node are lost.
+//     member leaves or vanishes, or 60 s after the receiver's previous message was sent. load cannot see the copies, so it
+//     counts all as destroyed once the store and a node are lost.
 package checker

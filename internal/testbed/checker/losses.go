@@ -1,7 +1,6 @@
 package checker
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -23,29 +22,6 @@ func (r *Run) FindStoreLossTime() time.Duration {
 			if damagedMembers[name] = true; len(damagedMembers) == r.Plan.Scenario.Cluster.GetStoreCount() {
 				return fault.At
 			}
-		}
-	}
-	return scenario.Forever
-}
-
-// findTextLossTime returns when a text outside the store may first have lost all its holders, or scenario.Forever.
-// That needs data messages beyond the byte budget, and the end of two nodes.
-func (r *Run) findTextLossTime() time.Duration {
-	const defaultBytesPerSecond, overheadBytes, minHolderCount = 2_000_000, 100, 2
-	// One node's share can be far below the cluster's budget while the demand moves.
-	spareBytes := float64(cmp.Or(r.Plan.Scenario.Cluster.DataBytesPerSecond, defaultBytesPerSecond)) / 4
-	for _, room := range r.Plan.Rooms {
-		if interval := room.Signalling.MessageInterval.Low; interval > 0 {
-			spareBytes -= float64(room.Size*(room.Signalling.MessageBytes+overheadBytes)) / interval.Seconds()
-		}
-	}
-	endedCount := 0
-	for _, fault := range r.Faults {
-		if scenario.Action(fault.Action).EndsProcess() {
-			endedCount += len(fault.ListProcesses("sfu"))
-		}
-		if spareBytes < 0 && endedCount >= minHolderCount {
-			return fault.At
 		}
 	}
 	return scenario.Forever

@@ -12,6 +12,9 @@ import (
 // messageRetention is how long the servers must be able to replay a data message.
 const messageRetention = 60 * time.Second
 
+// storedOverheadBytes is about what the store needs for a message, apart from its text.
+const storedOverheadBytes = 200
+
 // maxOrdinaryLeaveTime exceeds the time to acknowledge a leave without a fault.
 const maxOrdinaryLeaveTime = time.Second
 
@@ -49,16 +52,14 @@ type messageCheck struct {
 	roommates []*Subject
 	run       *Run
 	losses    []MessageLoss
-	// textLossAt is when a text outside the store may first have lost its holders, or scenario.Forever.
-	textLossAt time.Duration
-	messages   []*message
-	bySender   map[string][]*message
+	messages  []*message
+	bySender  map[string][]*message
 }
 
 func checkMessages(run *Run, roommates []*Subject, verdict *Verdict) {
 	c := messageCheck{
 		verdict: verdict, roommates: roommates, run: run, bySender: map[string][]*message{},
-		losses: run.listMessageLosses(roommates[0].Room.Index), textLossAt: run.findTextLossTime(),
+		losses: run.listMessageLosses(roommates[0].Room.Index),
 	}
 	for _, sender := range roommates {
 		for position, sent := range sender.Record.SentMessages {
@@ -153,7 +154,7 @@ func (c *messageCheck) isDestroyedIndex(index uint64, sentAt time.Duration) bool
 
 // isAvailable reports whether the servers must have had entry until at.
 func (c *messageCheck) isAvailable(entry *message, at time.Duration) bool {
-	return at < min(entry.At+messageRetention, c.textLossAt, c.findLossTime(entry.At, entry.Index))
+	return at < min(entry.At+messageRetention, c.findLossTime(entry.At, entry.Index))
 }
 
 // isLossReported reports whether entry was destroyed, and receiver has had the notice that the servers can give. They
@@ -173,7 +174,7 @@ func (c *messageCheck) isLossReported(entry *message, receiver *Subject, lastGap
 // findDoubtTime returns when the servers may first have lacked a message, or the means to exclude that. Those are gone
 // if the store and a node are lost, and a member who may have sent through that node is leaving, or vanishes.
 func (c *messageCheck) findDoubtTime() time.Duration {
-	doubtAt, ownerLossAt := c.textLossAt, c.run.findOwnerLossTime()
+	doubtAt, ownerLossAt := scenario.Forever, c.run.findOwnerLossTime()
 	for _, loss := range c.losses {
 		doubtAt = min(doubtAt, loss.At)
 	}
@@ -268,10 +269,43 @@ func hasGapAt(deliveries []Delivery, entry *message, lastGapAt time.Duration) bo
 	return hasGap
 }
 
+// awaitsBudget reports whether the byte budget explains the room's missing echoes at end: in the last maxSettledLag the
+// cluster has used most of it, and the room has committed messages, but only earlier ones.
+func (c *messageCheck) awaitsBudget(end time.Duration) bool {
+	const defaultBytesPerSecond, minUsage = 2_000_000, 0.7
+	start, byteCount := end-maxSettledLag, 0
+	isRecent := func(at time.Duration) bool { return start < at && at <= end }
+	if !slices.ContainsFunc(c.messages, func(entry *message) bool { return isRecent(entry.committedAt) }) ||
+		slices.ContainsFunc(c.messages, func(entry *message) bool { return isRecent(entry.committedAt) && isRecent(entry.At) }) {
+		return false
+	}
+	type messageKey struct {
+		room  *scenario.Room
+		index uint64
+	}
+	committed := map[messageKey]bool{}
+	for _, record := range c.run.Records {
+		add := func(at time.Duration, index uint64) {
+			if key := (messageKey{c.run.Plan.Participants[record.Index].Room, index}); isRecent(at) && !committed[key] {
+				committed[key], byteCount = true, byteCount+key.room.Signalling.MessageBytes+storedOverheadBytes
+			}
+		}
+		for _, sent := range record.SentMessages {
+			add(sent.EchoAt, sent.Index)
+		}
+		// A removed sender gets no echo.
+		for _, delivery := range record.Deliveries {
+			add(delivery.At, delivery.Index)
+		}
+	}
+	bytesPerSecond := cmp.Or(c.run.Plan.Scenario.Cluster.DataBytesPerSecond, defaultBytesPerSecond)
+	return float64(byteCount) >= minUsage*float64(bytesPerSecond)*maxSettledLag.Seconds()
+}
+
 func (c *messageCheck) checkEchoes() {
 	for _, sender := range c.roommates {
 		for _, entry := range c.bySender[sender.Identity] {
-			if entry.EchoAt == scenario.Forever && sender.getWorkingTime(entry.At) > maxSettledLag {
+			if entry.EchoAt == scenario.Forever && sender.getWorkingTime(entry.At) > maxSettledLag && !c.awaitsBudget(sender.Record.EndAt) {
 				c.verdict.addUnfinished(sender, "has no echo of %s", entry)
 				break
 			}

@@ -222,7 +222,7 @@ func TestDataMessages(t *testing.T) {
 		"destroyed message without a gap":             {func(r *Run) { destroyMessages(r, 2, 3); dropDelivery(r, 1) }, "never received message 1 of m1"},
 		"gap after two nodes ended within the budget": {func(r *Run) { endNodes(r, 0, "sfu-0", "sfu-1") }, "was told of a gap"},
 		"gap after one node ended beyond the budget":  {func(r *Run) { endNodes(r, 1000, "sfu-0") }, "was told of a gap"},
-		"gap after two nodes ended beyond the budget": {func(r *Run) { endNodes(r, 1000, "sfu-0", "sfu-1") }, ""},
+		"gap after two nodes ended beyond the budget": {func(r *Run) { endNodes(r, 1000, "sfu-0", "sfu-1") }, "was told of a gap"},
 		"two indexes after a store loss": {func(r *Run) {
 			r.addStoreLoss()
 			r.Records[2].Deliveries[2].Index = 5
@@ -261,6 +261,29 @@ func TestUnfinishedRequestsAndMessagesAreListed(t *testing.T) {
 	run.Records[2].SentMessages = []SentMessage{{At: 50 * second, EchoAt: scenario.Forever}}
 	if actual := run.Check().Unfinished; len(actual) != 3 {
 		t.Errorf("Unfinished: expected the mute, the delivery to m2 and the echo of m2, actual %v", actual)
+	}
+}
+
+func TestMissingEchoIsExcusedOnlyWhileTheByteBudgetIsInUse(t *testing.T) {
+	for name, test := range map[string]struct {
+		bytesPerSecond   int
+		sentAge, echoAge time.Duration
+		expectedCount    int
+	}{
+		"the backlog uses the budget": {100, 20 * second, second, 0},
+		"the budget has capacity":     {1000, 20 * second, second, 1},
+		"the room has had no echo":    {100, 20 * second, 6 * second, 1},
+		"a recent message has passed": {100, 2 * second, second, 1},
+	} {
+		run := newRosterRun(2)
+		end := run.Records[1].EndAt
+		run.Plan.Scenario.Cluster.DataBytesPerSecond, run.Plan.Rooms[0].Signalling.MessageBytes = test.bytesPerSecond, 300
+		run.addMessage(0, end-test.sentAge, 1, 1)
+		run.Records[0].SentMessages[0].EchoAt, run.Records[1].Deliveries[0].At = end-test.echoAge, end-test.echoAge
+		run.Records[1].SentMessages = []SentMessage{{At: end - 10*second, EchoAt: scenario.Forever}}
+		if actual := run.Check().Unfinished; len(actual) != test.expectedCount {
+			t.Errorf("%s: Unfinished is %v, expected %d elements", name, actual, test.expectedCount)
+		}
 	}
 }
 

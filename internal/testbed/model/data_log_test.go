@@ -13,8 +13,6 @@ import (
 const (
 	nodeCount    = 4
 	messageCount = 2
-	// inlinePayload stands for the holders of an entry that contains its payload.
-	inlinePayload set = 0xff
 )
 
 // messageLog holds each message's index plus 1, and then zeros.
@@ -34,19 +32,17 @@ type dataNode struct {
 	// committed is what the node knows to be committed, and has delivered and echoed.
 	committed              messageLog
 	knownHolders, payloads set
-	// staged is the message's index plus 1, or 0. sentHolders is from its transaction, or 0 before that is sent.
-	staged       uint8
-	sentHolders  set
-	hasCommitted bool
+	// staged is the message's index plus 1, or 0.
+	staged               uint8
+	isSent, hasCommitted bool
 }
 
 type dataState struct {
 	nodes [nodeCount]dataNode
 	// These are in the store.
-	owner          uint8
-	holders        set
-	log            messageLog
-	payloadHolders [messageCount]set
+	owner   uint8
+	holders set
+	log     messageLog
 	// expired is the messages whose entries have left the store. log keeps them for the invariants.
 	expired set
 	// echoedEarly is the messages that a mutant has echoed without a commit.
@@ -82,12 +78,6 @@ func (m dataModel) findViolation(state dataState) string {
 			return "the log repeats a message, or reorders those of a sender"
 		}
 		seen = seen.add(message)
-		for index, node := range state.nodes {
-			holders := state.payloadHolders[message]
-			if holders != inlinePayload && holders.contains(index) && !node.hasExited && !node.payloads.contains(message) {
-				return fmt.Sprintf("running node %d lacks a payload whose entry names it", index)
-			}
-		}
 	}
 	for index, node := range state.nodes {
 		if length := node.committed.getLength(); !slices.Equal(node.committed[:length], state.log[:length]) {
@@ -115,8 +105,8 @@ func (m dataModel) listSuccessors(state dataState, emit func(step, dataState)) {
 			self.isOwner, self.committed, self.knownHolders = true, state.log, next.holders
 		})
 		apply(true, step{"%d exits", index, 0}, func() {
-			if *self = (dataNode{hasExited: true}); node.sentHolders != 0 && !node.hasCommitted && isCurrent {
-				self.staged, self.sentHolders = node.staged, node.sentHolders
+			if *self = (dataNode{hasExited: true}); node.isSent && !node.hasCommitted && isCurrent {
+				self.staged, self.isSent = node.staged, true
 			}
 		})
 		for message := range messageCount {
@@ -142,25 +132,21 @@ func (m dataModel) listSuccessors(state dataState, emit func(step, dataState)) {
 					next.nodes[other].payloads = state.nodes[other].payloads.add(staged)
 				})
 		}
-		if node.isOwner && staged >= 0 && node.sentHolders == 0 {
-			apply(true, step{"%d sends an inline entry", index, 0}, func() { self.sentHolders = inlinePayload })
+		if node.isOwner && staged >= 0 && !node.isSent {
+			apply(true, step{"%d sends its entry", index, 0}, func() { self.isSent = true })
 			isAcknowledged := node.knownHolders&^state.listHoldingNodes(staged) == 0
-			apply(isAcknowledged || m.mutant == "reference precedes the acknowledgements",
-				step{"%d sends a reference", index, 0}, func() {
-					self.sentHolders = node.knownHolders
-				})
 			// This is Vertical Paxos with a successor that continues when no earlier holder answers.
 			apply(isAcknowledged && node.knownHolders == 0b111 && m.mutant == "echo once all holders have acknowledged",
 				step{"%d echoes", index, 0}, func() {
 					next.echoedEarly = state.echoedEarly.add(staged)
 				})
 		}
-		apply(node.sentHolders != 0 && !node.hasCommitted && (isCurrent || m.mutant == "write compares no header"),
+		apply(node.isSent && !node.hasCommitted && (isCurrent || m.mutant == "write compares no header"),
 			step{"the store commits the entry of %d", index, 0}, func() {
-				next.log, next.payloadHolders[staged], self.hasCommitted = state.log.appendMessage(staged), node.sentHolders, true
+				next.log, self.hasCommitted = state.log.appendMessage(staged), true
 			})
 		apply(node.hasCommitted && node.isOwner, step{"%d gets the reply, delivers and echoes", index, 0}, func() {
-			self.committed, self.staged, self.sentHolders, self.hasCommitted = node.committed.appendMessage(staged), 0, 0, false
+			self.committed, self.staged, self.isSent, self.hasCommitted = node.committed.appendMessage(staged), 0, false, false
 		})
 	}
 }
@@ -168,7 +154,6 @@ func (m dataModel) listSuccessors(state dataState, emit func(step, dataState)) {
 func TestDataLog(t *testing.T) {
 	for _, mutant := range []string{
 		"echo once all holders have acknowledged", "write compares no header", "sequences are not stored",
-		"reference precedes the acknowledgements",
 		"sequences expire with their entries",
 	} {
 		checkMutant(t, mutant, dataModel{nodeCount, true, true, mutant})

@@ -77,7 +77,7 @@ func (s *Schedule) drawRequests(random *rand.Rand, faultTimes []time.Duration) {
 			drawOne(random, "", "resume_interval: [1s, 4s], ", "resume_interval: [3s, 15s], "), drawOne(random, "", cutoff),
 			strings.Join(requests, ", ")))
 	}
-	// The larger messages then exceed the budget, and their texts stay outside the store.
+	// The larger messages then exceed the budget, and wait.
 	if random.IntN(3) == 0 {
 		s.Cluster = addKey(s.Cluster, "data_bytes_per_second", "10000")
 	}
