@@ -31,11 +31,12 @@ const (
 	// A backlog drains if an interval takes it below drainingRatio of its length.
 	drainingRatio = 0.8
 	// One that does not drain threatens audio, so the level follows it at once: in proportion up to maxUnpausedLevel at
-	// unpausedBacklog, and then a step for each interval over pauseBacklog. Lower values take more video in a garbage
-	// collection, and higher ones let the socket overflow.
-	minBacklog      = 30 * time.Millisecond
-	unpausedBacklog = 80 * time.Millisecond
-	pauseBacklog    = 100 * time.Millisecond
+	// unpausedBacklog. Over pauseBacklog it adds a step for each pauseStepBacklog, and at least one for each interval.
+	// Lower values take more video in a garbage collection, and higher ones let the socket overflow.
+	minBacklog       = 30 * time.Millisecond
+	unpausedBacklog  = 80 * time.Millisecond
+	pauseBacklog     = 100 * time.Millisecond
+	pauseStepBacklog = 50 * time.Millisecond
 )
 
 // Takeovers and bursts of joins add load faster than any measurement can follow, so their cost is predicted.
@@ -133,14 +134,15 @@ func isDraining(delay, previousDelay time.Duration) bool {
 
 // getMinLevel returns the level that the backlog requires.
 func (c *Controller) getMinLevel() float64 {
-	switch backlog := c.GetBacklog(); {
-	case backlog <= minBacklog || isDraining(c.meanDelays[2], c.meanDelays[1]):
+	backlog, latest := c.GetBacklog(), c.meanDelays[2]
+	if backlog <= minBacklog || isDraining(latest, c.meanDelays[1]) {
 		return 0
-	case backlog > pauseBacklog && c.level >= maxUnpausedLevel:
-		return min(c.level+1, maxLevel)
-	default:
-		return maxUnpausedLevel * min(1, float64(backlog)/float64(unpausedBacklog))
 	}
+	// The least of three waits tells a backlog from a garbage collection, but trails one that grows by two intervals.
+	if min(c.meanDelays[1], latest) > pauseBacklog {
+		return min(max(c.level+1, maxUnpausedLevel+float64(latest-pauseBacklog)/float64(pauseStepBacklog)), maxLevel)
+	}
+	return maxUnpausedLevel * min(1, float64(backlog)/float64(unpausedBacklog))
 }
 
 // getRate returns the change of the level, in steps a second.

@@ -19,6 +19,7 @@ func TestLevelFollowsABacklogThatDoesNotDrain(t *testing.T) {
 		"pause that drains":  {[]int{0, 400, 250, 100, 0}, 0, 0.2},
 		"small backlog":      {[]int{0, 32, 32, 32}, 2, 2},
 		"growing backlog":    {[]int{0, 80, 90, 100}, 5, 5},
+		"steep backlog":      {[]int{0, 31, 123, 200}, 7, 7},
 		"audio is in danger": {[]int{0, 80, 120, 160, 200, 220, 240}, 8, 8},
 	} {
 		var controller Controller

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"strconv"
 	"testing"
 	"time"
 
@@ -11,7 +13,16 @@ import (
 // Each node carries its share at full quality with about 80% of its CPU, until the cost of a packet triples.
 func TestSuddenOverloadOfEveryNodeCostsNoAudio(t *testing.T) {
 	t.Parallel()
-	s, err := newSimulation(buildPlan(t, `{duration: 20s, cluster: {sfu_nodes: 3, zones: 3, node_cores: 0.1},
+	for seed := range 5 {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			checkSuddenOverload(t, seed)
+		})
+	}
+}
+
+func checkSuddenOverload(t *testing.T, seed int) {
+	s, err := newSimulation(buildPlan(t, `{seed: `+strconv.Itoa(seed)+`, duration: 20s, cluster: {sfu_nodes: 3, zones: 3, node_cores: 0.1},
 links: {good: `+goodLink+`}, rooms: [{count: 18, size: 6, links: good, join: {over: 2s}}]}`), Options{})
 	if err != nil {
 		t.Fatal(err)
