@@ -79,21 +79,23 @@ type ActionSpec struct {
 	AllowsOwnEntry bool
 	// SetsState means that another action can undo it, so that the order of the two matters.
 	SetsState bool
+	// IsRestriction means that it takes something from members, so that its result awaits its Enforcement.
+	IsRestriction bool
 }
 
 var actionSpecs = map[CommandAction]ActionSpec{
-	ActionMute:               {TakesIdentity: true, TakesSources: true},
-	ActionMuteAll:            {TakesSources: true},
-	ActionRemove:             {TakesIdentity: true},
-	ActionEnd:                {},
+	ActionMute:               {IsRestriction: true, TakesIdentity: true, TakesSources: true},
+	ActionMuteAll:            {IsRestriction: true, TakesSources: true},
+	ActionRemove:             {IsRestriction: true, TakesIdentity: true},
+	ActionEnd:                {IsRestriction: true},
 	ActionInvite:             {},
 	ActionListAudience:       {},
-	ActionBlock:              {SetsState: true, TakesIdentity: true, TakesSources: true},
+	ActionBlock:              {IsRestriction: true, SetsState: true, TakesIdentity: true, TakesSources: true},
 	ActionUnblock:            {SetsState: true, TakesIdentity: true, TakesSources: true},
-	ActionBlockAll:           {SetsState: true, TakesSources: true},
+	ActionBlockAll:           {IsRestriction: true, SetsState: true, TakesSources: true},
 	ActionUnblockAll:         {SetsState: true, TakesSources: true},
 	ActionPromote:            {SetsState: true, TakesIdentity: true, TakesRights: true},
-	ActionDemote:             {SetsState: true, TakesIdentity: true, TakesRights: true},
+	ActionDemote:             {IsRestriction: true, SetsState: true, TakesIdentity: true, TakesRights: true},
 	ActionAdmit:              {SetsState: true, TakesIdentity: true},
 	ActionAdmitAll:           {SetsState: true},
 	ActionRaiseHand:          {SetsState: true, TakesIdentity: true, AllowsOwnEntry: true},
@@ -106,7 +108,7 @@ var actionSpecs = map[CommandAction]ActionSpec{
 	ActionEnableWaitingRoom:  {SetsState: true},
 	ActionDisableWaitingRoom: {SetsState: true},
 	ActionStartRecording:     {SetsState: true},
-	ActionStopRecording:      {SetsState: true},
+	ActionStopRecording:      {IsRestriction: true, SetsState: true},
 }
 
 // ListActions returns every CommandAction, in name order.
@@ -143,7 +145,7 @@ type CommandResult struct {
 	Error *Error `json:"error,omitempty"`
 }
 
-// Enforcement is the state of a stored mute, removal or end.
+// Enforcement is the state of a stored command whose action IsRestriction.
 type Enforcement struct {
 	// IsEnforced means that no node can serve its members without it.
 	IsEnforced bool `json:"enforced"`

@@ -85,18 +85,17 @@ type RestrictionCallback = func(wire.Enforcement, *protocol.Error)
 
 // MuteMember turns off the given sources of a member, who may turn them on again.
 func (g *Gateway) MuteMember(room, identity string, sources protocol.Publishing, done RestrictionCallback, preconditions ...Precondition) {
-	request := wire.AdminRequest{Action: wire.AdminMute, Room: room, Identity: identity, Sources: sources}
-	g.callForRoom(request, keepEnforcement(done), preconditions...)
+	g.callCommand(room, protocol.Command{Action: protocol.ActionMute, Identity: identity, Sources: sources}, keepEnforcement(done), preconditions)
 }
 
 // MuteAll turns off the given sources of every member.
 func (g *Gateway) MuteAll(room string, sources protocol.Publishing, done RestrictionCallback, preconditions ...Precondition) {
-	g.callForRoom(wire.AdminRequest{Action: wire.AdminMuteAll, Room: room, Sources: sources}, keepEnforcement(done), preconditions...)
+	g.callCommand(room, protocol.Command{Action: protocol.ActionMuteAll, Sources: sources}, keepEnforcement(done), preconditions)
 }
 
 // RemoveMember commits a member's leave, and revokes the identity's earlier tokens.
 func (g *Gateway) RemoveMember(room, identity string, done RestrictionCallback, preconditions ...Precondition) {
-	g.callForRoom(wire.AdminRequest{Action: wire.AdminRemove, Room: room, Identity: identity}, keepEnforcement(done), preconditions...)
+	g.callCommand(room, protocol.Command{Action: protocol.ActionRemove, Identity: identity}, keepEnforcement(done), preconditions)
 }
 
 // GetMemberStats explains the connection and quality of a member.
@@ -107,12 +106,12 @@ func (g *Gateway) GetMemberStats(room, identity string, done func(wire.MemberSta
 
 // EndRoom removes every member of room.
 func (g *Gateway) EndRoom(room string, done RestrictionCallback, preconditions ...Precondition) {
-	g.callForRoom(wire.AdminRequest{Action: wire.AdminEndRoom, Room: room}, keepEnforcement(done), preconditions...)
+	g.callCommand(room, protocol.Command{Action: protocol.ActionEnd}, keepEnforcement(done), preconditions)
 }
 
 // EndRoomAndRevoke is EndRoom, and also revokes every token that has been issued for room.
 func (g *Gateway) EndRoomAndRevoke(room string, done RestrictionCallback, preconditions ...Precondition) {
-	g.callForRoom(wire.AdminRequest{Action: wire.AdminEndRoom, Room: room, RevokesTokens: true}, keepEnforcement(done), preconditions...)
+	g.callCommand(room, protocol.Command{Action: protocol.ActionEnd, RevokesTokens: true}, keepEnforcement(done), preconditions)
 }
 
 // DrainNode starts the drain of the node with the given name or address. The
@@ -156,6 +155,7 @@ func (g *Gateway) callForRoom(request wire.AdminRequest, done func(wire.AdminRep
 		request.DataIndex = header.Messages.LastIndex
 		// Only the owner knows whether every holder has the leaves. One that lacks them has no tombstone yet.
 		hasOwner := header.Owner.Address != ""
+		isRestriction, identity := request.Command.Command.Action.GetSpec().IsRestriction, request.GetRestrictedIdentity()
 		switch {
 		case err != nil:
 			done(wire.AdminReply{Error: err})
@@ -164,9 +164,12 @@ func (g *Gateway) callForRoom(request wire.AdminRequest, done func(wire.AdminRep
 		case (request.Action == wire.AdminRemove || request.RevokesTokens) && header.IsStored():
 			// The identity may have left between a failed attempt and this one, and that leave revoked no token.
 			g.callOwner(request, done)
-		case request.Action == wire.AdminMute && (hasOwner || header.Exposure.HasLeaveOf(request.Identity)):
-			g.callOwner(request, done).setPending([]string{request.Identity})
-		case (request.Action == wire.AdminEndRoom || request.Action == wire.AdminMuteAll) && (hasOwner || header.Exposure.HasLeaves()):
+		case request.Command.SenderID != 0 && header.IsStored():
+			// Only the log tells whether an earlier copy of the command has taken effect.
+			g.callOwner(request, done)
+		case isRestriction && identity != "" && (hasOwner || header.Exposure.HasLeaveOf(identity)):
+			g.callOwner(request, done).setPending([]string{identity})
+		case isRestriction && identity == "" && (hasOwner || header.Exposure.HasLeaves()):
 			g.callOwner(request, done).setPending(header.Exposure.ListIdentities())
 		default:
 			done(wire.AdminReply{Error: request.NewAbsenceError()})
@@ -221,13 +224,15 @@ type adminCall struct {
 	isSent  bool
 	// pending is nil until the request is known to be stored.
 	pending *wire.Enforcement
-	timer   *eventloop.Timer
-	done    func(wire.AdminReply)
+	// deadline is when the timer is due at the latest.
+	deadline eventloop.Time
+	timer    *eventloop.Timer
+	done     func(wire.AdminReply)
 }
 
 func (g *Gateway) startCall(request wire.AdminRequest, done func(wire.AdminReply)) *adminCall {
 	request.ID = g.allocateID()
-	call := &adminCall{gateway: g, request: request, done: done}
+	call := &adminCall{gateway: g, request: request, deadline: g.loop.Now().Add(wire.AdminTimeout), done: done}
 	call.timer = g.loop.RunAfter(wire.AdminTimeout, call.handleTimeout)
 	g.adminCalls[request.ID] = call
 	return call
@@ -254,7 +259,8 @@ func (c *adminCall) handleTimeout() {
 }
 
 func (c *adminCall) attach() {
-	if !c.isSent {
+	// After a pause of this process, input can precede the timer. The log may no longer have the first delivery by then.
+	if !c.isSent && c.gateway.loop.Now() < c.deadline {
 		c.isSent = true
 		request := c.request
 		request.Epoch = c.route.owner.Epoch

@@ -12,9 +12,6 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-// commandUnits is the cost of a command in commandState.limiter.
-const commandUnits = int(wire.UnitsPerSecond * protocol.CommandInterval / time.Second)
-
 var adminActions = map[protocol.CommandAction]wire.AdminAction{
 	protocol.ActionMute: wire.AdminMute, protocol.ActionMuteAll: wire.AdminMuteAll,
 	protocol.ActionRemove: wire.AdminRemove, protocol.ActionEnd: wire.AdminEndRoom,
@@ -26,10 +23,13 @@ type commandState struct {
 	mayBeHost        bool
 	limiter          wire.RateLimiter
 	pendingSequences []uint32
+	// refusals outlast a change of the room's owner, which has its own.
+	refusals wire.CommandRefusals
 }
 
 // handleCommand runs command as a request of the server API, which continues if the connection ends.
-func (c *Connection) handleCommand(command protocol.Command) {
+// units is the cost of its message.
+func (c *Connection) handleCommand(command protocol.Command, units int) {
 	state := &c.commands
 	if slices.Contains(state.pendingSequences, command.Sequence) {
 		return
@@ -40,7 +40,7 @@ func (c *Connection) handleCommand(command protocol.Command) {
 	}
 	state.pendingSequences = append(state.pendingSequences, command.Sequence)
 	request := newCommandRequest(c.state.Room, roster.CommandID{SenderID: c.state.Member.ID, Command: command})
-	request.RequestID = c.state.Member.RequestID
+	request.RequestID, request.Attempt, request.Units = c.state.Member.RequestID, c.state.Attempt, units
 	// A token from before the owner's check of the right is void after any loss of the store that the check has missed.
 	issueTime := c.gateway.loop.GetWallTime().ToStandard()
 	c.gateway.callForRoom(request, func(reply wire.AdminReply) {
@@ -60,6 +60,7 @@ func (c *Connection) handleCommand(command protocol.Command) {
 		}
 		index := slices.Index(state.pendingSequences, command.Sequence)
 		state.pendingSequences = slices.Delete(state.pendingSequences, index, index+1)
+		state.refusals.AddResult(command, result.Error)
 		c.sendCommandResult(result)
 	})
 }
@@ -69,6 +70,11 @@ func newCommandRequest(room string, id roster.CommandID) wire.AdminRequest {
 		Action: cmp.Or(adminActions[id.Command.Action], wire.AdminRunCommand), Room: room,
 		Identity: id.Command.Identity, Sources: id.Command.Sources, RevokesTokens: id.Command.RevokesTokens, Command: id,
 	}
+}
+
+// callCommand sends a command of the server API to the owner of room.
+func (g *Gateway) callCommand(room string, command protocol.Command, done func(wire.AdminReply), preconditions []Precondition) {
+	g.callForRoom(newCommandRequest(room, roster.CommandID{CallID: g.allocateID(), Command: command}), done, preconditions...)
 }
 
 // RunCommand runs a command of the server API. Its action must set state, and its Sequence is ignored.
@@ -82,7 +88,7 @@ func (g *Gateway) RunCommand(room string, command protocol.Command, done Restric
 		done(wire.Enforcement{}, refusal)
 		return
 	}
-	g.callForRoom(newCommandRequest(room, roster.CommandID{CallID: g.allocateID(), Command: command}), keepEnforcement(done), preconditions...)
+	g.callCommand(room, command, keepEnforcement(done), preconditions)
 }
 
 // ListAudience returns the page of the audience of room that query selects.
@@ -92,9 +98,7 @@ func (g *Gateway) ListAudience(room string, query protocol.AudienceQuery, done f
 		done(protocol.AudiencePage{}, refusal)
 		return
 	}
-	g.callForRoom(newCommandRequest(room, roster.CommandID{CallID: g.allocateID(), Command: command}), func(reply wire.AdminReply) {
-		done(getAudiencePage(&reply), reply.Error)
-	})
+	g.callCommand(room, command, func(reply wire.AdminReply) { done(getAudiencePage(&reply), reply.Error) }, nil)
 }
 
 // getAudiencePage restores an empty list, which gob decodes as nil.
@@ -130,21 +134,17 @@ func (g *Gateway) signInvitation(room string, reply *wire.AdminReply, issueTime 
 
 // admitCommand charges command to the connection's limit, or returns its refusal.
 func (c *Connection) admitCommand(command *protocol.Command) *protocol.Error {
-	switch err := command.Validate(); {
+	switch err := cmp.Or(command.Validate(), c.commands.refusals.FindRefusal(*command)); {
 	case err != nil:
 		return err
 	case !c.state.WasConfirmed:
 		// A provisional Joined may have accepted a void resume token.
 		return newUnavailable("a command needs a joined that is not provisional")
 	case !c.commands.mayBeHost && command.NeedsHostRight():
+		c.commands.refusals.AddResult(*command, wire.NewHostRightError())
 		return wire.NewHostRightError()
-	case c.commands.limiter.ChargeUnits(c.gateway.loop.Now(), commandUnits, protocol.MaxPendingCommands*commandUnits) != nil:
-		return &protocol.Error{
-			Code: protocol.ErrorRateLimited, RetryAfterMillis: protocol.CommandInterval.Milliseconds(),
-			Message: fmt.Sprintf("commands exceed one each %s with bursts of %d", protocol.CommandInterval, protocol.MaxPendingCommands),
-		}
 	}
-	return nil
+	return c.commands.limiter.ChargeCommand(c.gateway.loop.Now(), protocol.MaxPendingCommands)
 }
 
 func (c *Connection) sendCommandResult(result protocol.CommandResult) {

@@ -94,6 +94,14 @@ func (s *sectionAttachment) handleAttached() {
 	}
 }
 
+// repeatUpdateToWriter follows an attachment to the room's writer. The section forwards what an update turns on, so
+// the roster must get it too, even if the client does not repeat it.
+func (s *sectionAttachment) repeatUpdateToWriter() {
+	if s.latest.Update != nil {
+		s.connection.sendRequest(protocol.ClientMessage{Update: s.latest.Update}, 0)
+	}
+}
+
 // relayMessage passes on what concerns media, and reports whether the room's writer needs message too.
 func (s *sectionAttachment) relayMessage(message protocol.ClientMessage, units int) (isForWriter bool) {
 	switch {

@@ -74,11 +74,14 @@ func (w *Writer) buildBatch() *batch {
 func (w *Writer) buildHeader(changes []Change) Header {
 	header := w.stagedHeader
 	header.Version, header.MemberCount = w.Committed.version+uint64(len(changes)), w.Committed.GetMemberCount()
-	header.Meeting = w.Committed.meeting
+	header.Meeting, header.Mutes = w.Committed.meeting, w.Committed.mutes
 	for _, change := range changes {
 		header.MemberCount += change.GetMemberCountDelta()
 		if change.Meeting != nil {
 			header.Meeting = *change.Meeting
+		}
+		if change.Mutes != nil {
+			header.Mutes = *change.Mutes
 		}
 	}
 	if w.BuildExposure != nil {

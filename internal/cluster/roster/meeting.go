@@ -18,6 +18,17 @@ type Meeting struct {
 	StartVersion uint64 `json:"start,omitzero"`
 	// BlockVersions holds the latest change of each source in BlockedSources.
 	BlockVersions protocol.SourceVersions `json:"blockVersions,omitzero"`
+	// UnblockVersions holds the latest unblock-all of each source, among those before its version in BlockVersions.
+	UnblockVersions protocol.SourceVersions `json:"unblockVersions,omitzero"`
+}
+
+// GetUnblockVersions returns the version of each source's latest unblock-all, or 0.
+func (m Meeting) GetUnblockVersions() protocol.SourceVersions {
+	versions := m.BlockVersions
+	versions.SetVersion(m.BlockedSources.Intersect(protocol.Publishing{Microphone: true}), m.UnblockVersions.Microphone)
+	versions.SetVersion(m.BlockedSources.Intersect(protocol.Publishing{Camera: true}), m.UnblockVersions.Camera)
+	versions.SetVersion(m.BlockedSources.Intersect(protocol.Publishing{Screen: true}), m.UnblockVersions.Screen)
+	return versions
 }
 
 // Admission is the position from which a member may receive the meeting.

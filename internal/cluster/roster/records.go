@@ -68,6 +68,8 @@ type Header struct {
 	Span           Span            `json:"span,omitzero"`
 	// Meeting is the state at Version.
 	Meeting Meeting `json:"meeting,omitzero"`
+	// Mutes is the state at Version.
+	Mutes RoomMutes `json:"mutes,omitzero"`
 	// IsIncomplete means that Restore has written only a part of the roster.
 	IsIncomplete bool `json:"incomplete,omitzero"`
 	// Encoded is the value of the header's key, or empty if the room does not exist. A rising WriteTime makes it unique.
@@ -127,7 +129,7 @@ type Record struct {
 	Section int `json:"section,omitzero"`
 	// JoinAttempt is that of the join which has added the member.
 	JoinAttempt uint32 `json:"attempt,omitempty"`
-	// MuteVersions holds the version of each source's latest mute by an administrator.
+	// MuteVersions holds the version of each source's latest mute by an administrator. It can lack those of RoomMutes.
 	MuteVersions protocol.SourceVersions `json:"muteVersions,omitzero"`
 	// WithheldSources are on in the member's latest update or join, and off in Publishing because of a mute.
 	WithheldSources protocol.Publishing `json:"withheldSources,omitzero"`
@@ -158,6 +160,8 @@ type Change struct {
 	Command CommandID `json:"command,omitzero"`
 	// Meeting, unless it is nil, replaces the room's. It is immutable.
 	Meeting *Meeting `json:"meeting,omitempty"`
+	// Mutes, unless it is nil, replaces the room's. It is immutable.
+	Mutes *RoomMutes `json:"mutes,omitempty"`
 }
 
 // ToProtocol returns changes as the server API has them. Without an audience, clients see the same.

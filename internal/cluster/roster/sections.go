@@ -56,9 +56,9 @@ func (w *Writer) StageSection(index int, isListed bool) {
 	w.StageHeader()
 }
 
-// StageFeed makes records, which are in ID order, the members of a section. position must not precede that of
+// StageFeed makes records, which are in ID order, the members of a section, and mutes its RoomMutes. position must not precede that of
 // GetStagedSpan. It commits no later than the changes, and need not commit without one.
-func (w *Writer) StageFeed(position FeedPosition, records []Record) {
+func (w *Writer) StageFeed(position FeedPosition, records []Record, mutes RoomMutes) {
 	span := &w.stagedHeader.Span
 	span.Position, span.IsRelayed = position, true
 	compareID := func(record Record, id protocol.MemberID) int { return cmp.Compare(record.ID, id) }
@@ -69,12 +69,17 @@ func (w *Writer) StageFeed(position FeedPosition, records []Record) {
 			w.StageLeave(staged.ID, protocol.LeaveRemoved)
 		}
 	}
+	previousMutes := w.Staged.mutes
 	for _, record := range records {
+		if mutes != w.Staged.mutes {
+			// The first change carries them, which spares one for each member whose record differs in nothing else.
+			w.nextMutes = &mutes
+		}
 		switch staged := w.Staged.GetMember(record.ID); {
 		case staged == nil:
 			span.MaxMemberID = max(span.MaxMemberID, record.ID)
 			w.stageChange(protocol.ChangeJoin, record, "")
-		case *staged != record:
+		case w.nextMutes != nil || mutes.ApplyTo(previousMutes.ApplyTo(*staged)) != record:
 			w.StageUpdate(record)
 		}
 	}

@@ -23,6 +23,7 @@ type State struct {
 	// sectionSizes holds the number of members by Record.Section.
 	sectionSizes []int
 	meeting      Meeting
+	mutes        RoomMutes
 	// leaveVersions holds the latest leave in log of each identity.
 	leaveVersions map[string]uint64
 }
@@ -35,6 +36,7 @@ func buildState(loop *eventloop.Loop, room Copy, done func(*State)) {
 		requests:      map[requestKey]protocol.MemberID{},
 		log:           slices.Clip(room.Log),
 		meeting:       room.Header.Meeting,
+		mutes:         room.Header.Mutes,
 		leaveVersions: map[string]uint64{},
 	}
 	eventloop.VisitInSteps(loop, room.Log, func(change Change) {
@@ -146,6 +148,9 @@ func (s *State) applyChange(change Change) {
 	s.log = append(s.log, change)
 	if change.Meeting != nil {
 		s.meeting = *change.Meeting
+	}
+	if change.Mutes != nil {
+		s.mutes = *change.Mutes
 	}
 	if change.Kind == protocol.ChangeLeave {
 		s.addToSection(change.Record.Section, -1)

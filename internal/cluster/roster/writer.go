@@ -62,6 +62,8 @@ type Writer struct {
 	commandID CommandID
 	// nextMeeting is carried by the next staged change, or is nil.
 	nextMeeting *Meeting
+	// nextMutes is likewise carried by the next staged change, or is nil.
+	nextMutes *RoomMutes
 }
 
 // waiter runs once version, batchCount and removalCount are all committed.
@@ -162,9 +164,9 @@ func (w *Writer) hasCommitted(target waiter) bool {
 func (w *Writer) stageChange(kind protocol.ChangeKind, record Record, reason protocol.LeaveReason) {
 	w.Staged.applyChange(Change{
 		Version: w.Staged.version + 1, Kind: kind, Reason: reason, Record: record, Time: w.loop.GetWallTime(), Command: w.commandID,
-		Meeting: w.nextMeeting,
+		Meeting: w.nextMeeting, Mutes: w.nextMutes,
 	})
-	w.nextMeeting = nil
+	w.nextMeeting, w.nextMutes = nil, nil
 	w.scheduleBatch()
 }
 

@@ -67,17 +67,28 @@ type AdminRequest struct {
 	RosterVersion uint64
 	// WasEmpty means that the room had no members at RosterVersion.
 	WasEmpty bool
-	// Command is set in AdminRunCommand, and if a member has sent the request. RequestID is then that of the sender's join.
+	// Command is set in a request for a protocol.Command. If a member has sent it, RequestID is that of its join,
+	// Attempt that of its connection, and Units the cost of its message.
 	Command roster.CommandID
+	Attempt uint32
+	Units   int
 	// Data has the Topic, Text and RequestID of AdminSendData. An earlier delivery's message follows DataIndex in the log.
 	Data      protocol.Data
 	DataIndex uint64
 }
 
+// GetRestrictedIdentity returns the identity from which the request takes something, or "" if that is everyone.
+func (r *AdminRequest) GetRestrictedIdentity() string {
+	if r.Command.Command.Action == protocol.ActionStopRecording {
+		return protocol.RecorderIdentity
+	}
+	return r.Identity
+}
+
 // NewAbsenceError returns the answer to a request whose room or identity had no member at its RosterVersion.
 func (r *AdminRequest) NewAbsenceError() *protocol.Error {
 	message := fmt.Sprintf("room %q has no member with identity %q", r.Room, r.Identity)
-	if r.WasEmpty {
+	if r.WasEmpty || r.Identity == "" {
 		message = fmt.Sprintf("room %q has no members", r.Room)
 	}
 	return &protocol.Error{Code: protocol.ErrorNotFound, Message: message}

@@ -44,5 +44,17 @@ func (l *RateLimiter) ChargeUnits(now eventloop.Time, units, burstUnits int) *pr
 	}
 }
 
+// ChargeCommand takes one command from a bucket of burstCount that regains one each protocol.CommandInterval, or returns an error.
+func (l *RateLimiter) ChargeCommand(now eventloop.Time, burstCount int) *protocol.Error {
+	const commandUnits = int(protocol.CommandInterval / unitDuration)
+	if l.ChargeUnits(now, commandUnits, burstCount*commandUnits) == nil {
+		return nil
+	}
+	return &protocol.Error{
+		Code: protocol.ErrorRateLimited, RetryAfterMillis: protocol.CommandInterval.Milliseconds(),
+		Message: fmt.Sprintf("commands exceed one each %s with bursts of %d", protocol.CommandInterval, burstCount),
+	}
+}
+
 // IsFull reports whether the bucket equals a new one.
 func (l *RateLimiter) IsFull(now eventloop.Time) bool { return l.fullTime <= now }

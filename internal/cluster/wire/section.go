@@ -40,6 +40,8 @@ type SectionFeed struct {
 type SectionRoster struct {
 	// Records is in ID order.
 	Records []roster.Record
+	// Mutes are the room's. Records includes them.
+	Mutes roster.RoomMutes
 	// Attempts covers the members that have a void resume token.
 	Attempts []roster.Attempts
 	// Leaves covers the former members that the section may still have, as far as the writer knows them.

@@ -76,3 +76,27 @@ func TestRoomWithLongLogIsClaimedOnceAndPacesUpdates(t *testing.T) {
 		}
 	}
 }
+
+func TestRoomWithLongLogTakesABurstOfHands(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{})
+	clients := c.StartRoom(room, 10)
+	for _, node := range c.Nodes {
+		node.Kill()
+	}
+	appendUpdates(t, c, 40_000)
+	for _, node := range c.Nodes {
+		node.Restart()
+	}
+	c.WaitUntil(10*time.Second, "every client has the roster", func() bool {
+		return !slices.ContainsFunc(clients, func(member *client) bool { return member.RosterVersion < 40_000 })
+	})
+	for _, member := range clients {
+		member.SendCommand(protocol.Command{Action: protocol.ActionRaiseHand})
+	}
+	for _, member := range clients {
+		if result := waitForResult(c, member, 1); result.Error != nil {
+			t.Errorf("the hand of %s has the error %v, expected none", member.Claims.Identity, result.Error)
+		}
+	}
+}

@@ -102,7 +102,7 @@ func (r replicatedRoom) NewMessage() *wire.Replication {
 		Room: r.key.Name, Owner: n.newGrant(r.key.Epoch), RosterVersion: r.roster.GetVersion(), ReservedCount: r.reservedCount,
 		HintLifetime: r.getHintLifetime(), IsDamped: now < r.dampedUntil, IsDraining: n.moves.IsDraining(),
 		LastSerial: r.media.GetLastSerial(), SendTime: int64(now), Data: r.roster.GetDataStatus(),
-		Sections: r.sections.GetDirectory(),
+		Sections: r.sections.GetDirectory(), Mutes: r.roster.GetMutes(),
 	}
 }
 

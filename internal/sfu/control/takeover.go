@@ -36,6 +36,7 @@ func (s *standbyRoom) promote(isPlanned bool) {
 	contactTime, previousOwner := status.ReceiveTime.Add(-roomTickInterval), s.owner.Address
 	r.roster.SetContactCheck(func() bool { return n.monitor.HasLostContact(contactTime, previousOwner) })
 	r.expectedCount = status.ReservedCount
+	r.roster.SetMutes(status.Mutes)
 	if status.HintLifetime > 0 {
 		r.isHinted, r.growthEndTime = true, status.ReceiveTime.Add(status.HintLifetime)
 	}

@@ -13,24 +13,12 @@ import (
 type Restriction struct {
 	// Version is the roster version that has all of it.
 	Version uint64
-	// MemberIDs are the members whose records it has changed, and who stay in the room.
+	// MemberIDs are the members that it covers, and who stay in the room.
 	MemberIDs []protocol.MemberID
 	// Identities selects the members that it covers among those who have left, and CoversEveryone selects them all.
 	// An outdated replica may have a member that a later join with the same identity has replaced.
 	Identities     []string
 	CoversEveryone bool
-	// UsesMuteVersions means that each of MemberIDs has all of it with its own latest mute, which may precede Version.
-	// A client acknowledges only the changes of its own record.
-	UsesMuteVersions bool
-}
-
-// getMemberVersion returns the version that the client of the member with id must acknowledge.
-func (l *Ledger) getMemberVersion(restriction Restriction, id protocol.MemberID) uint64 {
-	if member := l.committed.GetMember(id); member != nil && restriction.UsesMuteVersions {
-		versions := member.MuteVersions
-		return min(restriction.Version, max(versions.Microphone, versions.Camera, versions.Screen))
-	}
-	return restriction.Version
 }
 
 // IsEnforced reports whether no node can serve a member of restriction without it, beside another member.
@@ -55,7 +43,7 @@ func (l *Ledger) ListPending(restriction Restriction) []string {
 // ListUnapplied returns the MemberIDs of restriction whose clients have not acknowledged it.
 func (l *Ledger) ListUnapplied(restriction Restriction) []protocol.MemberID {
 	return slices.DeleteFunc(slices.Clone(restriction.MemberIDs), func(id protocol.MemberID) bool {
-		return l.appliedVersions[id] >= l.getMemberVersion(restriction, id)
+		return l.appliedVersions[id] >= restriction.Version
 	})
 }
 
@@ -67,7 +55,7 @@ func (l *Ledger) iteratePending(restriction Restriction) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		for _, id := range restriction.MemberIDs {
 			member := l.committed.GetMember(id)
-			if member != nil && l.isChangePending(id, l.getMemberVersion(restriction, id)) && !yield(member.Identity) {
+			if member != nil && l.isChangePending(id, restriction.Version) && !yield(member.Identity) {
 				return
 			}
 		}

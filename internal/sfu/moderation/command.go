@@ -30,8 +30,8 @@ func (o Operation) IsForAll() bool {
 	}
 }
 
-// GetMutedSources returns those that the command turns off. Its result must wait for their enforcement.
-func (o Operation) GetMutedSources() protocol.Publishing {
+// getMutedSources returns those that the command turns off.
+func (o Operation) getMutedSources() protocol.Publishing {
 	switch command := &o.ID.Command; {
 	case command.Action == protocol.ActionBlock, command.Action == protocol.ActionBlockAll:
 		return command.Sources
@@ -73,6 +73,7 @@ func (o Operation) stageMeetingChange() *protocol.Error {
 	case protocol.ActionEnableWaitingRoom, protocol.ActionDisableWaitingRoom:
 		meeting.HasWaitingRoom = command.Action == protocol.ActionEnableWaitingRoom
 	case protocol.ActionBlockAll, protocol.ActionUnblockAll:
+		meeting.UnblockVersions = meeting.GetUnblockVersions()
 		meeting.BlockedSources = setSources(meeting.BlockedSources, command.Sources, command.Action == protocol.ActionBlockAll)
 		meeting.BlockVersions.SetVersion(command.Sources, meeting.Version)
 	case protocol.ActionSetRoomAttributes:
@@ -110,7 +111,7 @@ func (o Operation) stageMemberChange() (refusal *protocol.Error) {
 		refusal = o.stageOverride(&record)
 	}
 	if refusal == nil {
-		o.stageRecord(record, o.GetMutedSources())
+		o.stageRecord(record, o.getMutedSources())
 	}
 	return refusal
 }

@@ -112,13 +112,14 @@ func getRights(record *roster.Record) protocol.Rights {
 	return record.Rights
 }
 
-// getBlockedSources takes each source from the later of meeting and override. The meeting's blocks exempt a host.
+// getBlockedSources returns the blocks of override that no unblock-all has ended. Unless isHost, it adds those of
+// meeting that override has not changed since.
 func getBlockedSources(meeting roster.Meeting, override roster.Override, isHost bool) protocol.Publishing {
-	overridden := override.BlockVersions.GetLaterSources(meeting.BlockVersions)
+	own := override.BlockedSources.Intersect(override.BlockVersions.GetLaterSources(meeting.GetUnblockVersions()))
 	if isHost {
-		return override.BlockedSources.Intersect(overridden)
+		return own
 	}
-	return override.BlockedSources.Intersect(overridden).Union(meeting.BlockedSources.Subtract(overridden))
+	return own.Union(meeting.BlockedSources.Subtract(override.BlockVersions.GetLaterSources(meeting.BlockVersions)))
 }
 
 // RevokePromotion precedes the removal of identity, so that a later token gives it only its own rights.

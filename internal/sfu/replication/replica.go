@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/wire"
@@ -26,6 +27,7 @@ type OwnerStatus struct {
 	ReservedCount                         int
 	Data                                  wire.DataStatus
 	Sections                              *wire.SectionDirectory
+	Mutes                                 roster.RoomMutes
 	// HintLifetime counts from ReceiveTime.
 	HintLifetime time.Duration
 	ReceiveTime  eventloop.Time
@@ -92,7 +94,7 @@ func (r *Replica) Apply(message *wire.Replication, now eventloop.Time) {
 		Sequence: message.Sequence, RosterVersion: version, LastSerial: message.LastSerial,
 		OtherStandby: message.OtherStandby, IsSecond: message.IsSecond(), IsFirstRetiring: message.IsFirstRetiring,
 		IsDraining: message.IsDraining, ReservedCount: message.ReservedCount, Data: message.Data,
-		Sections: message.Sections, HintLifetime: message.HintLifetime, ReceiveTime: now,
+		Sections: message.Sections, HintLifetime: message.HintLifetime, ReceiveTime: now, Mutes: message.Mutes,
 	}
 	if message.IsSnapshot {
 		for id := range r.members.IterateKeys() {
@@ -115,7 +117,7 @@ func (r *Replica) Apply(message *wire.Replication, now eventloop.Time) {
 // standby that has taken over and not claimed, and would undo the restrictions that this replica has acknowledged.
 func (r *Replica) keepOwnRoster(message *wire.Replication) *wire.Replication {
 	merged := *message
-	merged.Members = nil
+	merged.Members, merged.Mutes = nil, r.status.Mutes
 	for _, state := range message.Members {
 		if own := r.members.Get(state.Record.ID); own != nil {
 			state.Record = own.Record

@@ -24,10 +24,10 @@ func (r *Room) HandleAdminRequest(request *wire.AdminRequest, reply func(wire.Ad
 	r.runAfterLoad(func() {
 		switch {
 		case request.Action == wire.AdminRunCommand:
-			r.runAfterDataLoad(func() { r.runStateCommand(request, reply) })
+			r.runAfterDataLoad(func() { r.runCommand(*request, reply) })
 		case request.Action == wire.AdminSendData:
 			r.runAfterDataLoad(func() { r.sendServerData(request, reply) })
-		case request.Command.SenderID != 0:
+		case request.Command != roster.CommandID{}:
 			r.runCommand(*request, reply)
 		default:
 			r.runAdminRequest(request, reply)
@@ -49,8 +49,6 @@ func (r *Room) runAdminRequest(request *wire.AdminRequest, reply func(wire.Admin
 		r.removeIdentity(request, reply)
 	case wire.AdminMute:
 		r.muteIdentity(request, reply)
-	case wire.AdminMuteAll:
-		r.muteAll(request, reply)
 	case wire.AdminGetStats:
 		r.queryIdentityStats(request, reply)
 	default:
@@ -172,13 +170,13 @@ func (r *Room) muteIdentity(request *wire.AdminRequest, reply func(wire.AdminRep
 		r.writer.StageUpdate(present.ApplyMute(request.Sources, staged.GetVersion()+1))
 		r.enforceRestriction(newRestriction(request, staged.GetVersion(), present.ID), reply)
 	default:
-		r.enforceRestriction(newRestriction(request, staged.GetVersion()), replyAbsence(request, reply))
+		r.enforceAbsence(request, reply)
 	}
 }
 
 // newRestriction returns the restriction at version of the identity of request, whose present members have memberIDs.
 func newRestriction(request *wire.AdminRequest, version uint64, memberIDs ...protocol.MemberID) enforcement.Restriction {
-	return enforcement.Restriction{Version: version, MemberIDs: memberIDs, Identities: []string{request.Identity}}
+	return enforcement.Restriction{Version: version, MemberIDs: memberIDs, Identities: []string{request.GetRestrictedIdentity()}}
 }
 
 // replyAbsence wraps reply for a request without a member. ErrorNotFound tells the caller that

@@ -163,6 +163,6 @@ func (a *attachment) sendJoined(joined protocol.Joined, snapshot *wire.Snapshot)
 	}
 	// That saves a message for each join, and for each member of a room that has been taken over.
 	attached.IsAppliedOptional = !joined.IsProvisional && state.Record.MuteVersions == protocol.SourceVersions{} &&
-		!a.member.mayHaveEarlierToken(a.Request.Attempt)
+		!state.Record.DemotedRights.HasAny() && !a.member.mayHaveEarlierToken(a.Request.Attempt)
 	a.SendAttached(attached)
 }

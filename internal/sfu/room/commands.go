@@ -7,18 +7,82 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-// runCommand runs a host's command as the request of the server API that its gateway has made of it.
+// A command has one outcome, although its client and its gateways can each send several copies:
+//   - An accepted command stages a change that names it. A repetition finds that, and only completes and awaits it.
+//   - A refused command stages nothing. A copy from an earlier connection is not run, and the owner and the gateway
+//     answer any other from their wire.CommandRefusals.
+
+// identityBurstCommands exceeds a connection's burst, like identityBurstUnits.
+const identityBurstCommands = 2 * protocol.MaxPendingCommands
+
+// runCommand runs a command of a member or of the server API.
 func (r *Room) runCommand(request wire.AdminRequest, reply func(wire.AdminReply)) {
-	if first := r.writer.Staged.FindCommand(request.Command); first != nil {
-		// The client has repeated the command, perhaps at another gateway. Dated to its first
-		// effect, it is a further delivery of that request, which the sender's leave does not stop.
-		request.RosterVersion, request.WasEmpty = min(request.RosterVersion, first.Version-1), false
-		request.WallTime = min(request.WallTime, first.Time)
-	} else if err := r.checkCommand(&request); err != nil {
-		r.replyAfterCommit(wire.AdminReply{Error: err}, reply)
+	command, first := request.Command.Command, r.writer.Staged.FindCommand(request.Command)
+	var refusal *protocol.Error
+	if sender := r.members.Get(request.Command.SenderID); sender != nil && sender.state.Record.RequestID == request.RequestID {
+		refusal, reply = sender.admitCommand(&request, first != nil), sender.recordRefusals(command, reply)
+	}
+	if refusal == nil && first == nil {
+		refusal = r.checkCommand(&request)
+	}
+	if refusal != nil {
+		r.replyAfterCommit(wire.AdminReply{Error: refusal}, reply)
 		return
 	}
-	r.writer.StageCommand(request.Command, func() { r.runAdminRequest(&request, reply) })
+	if first != nil {
+		// Dated to its first effect, it is a further delivery of that request, which the sender's leave does not stop.
+		request.RosterVersion, request.WasEmpty = min(request.RosterVersion, first.Version-1), false
+		request.WallTime = min(request.WallTime, first.Time)
+	}
+	switch {
+	case request.Action == wire.AdminRunCommand:
+		r.runStateCommand(&request, first, reply)
+	case request.Action == wire.AdminRemove && first != nil:
+		r.enforceRestriction(newRestriction(&request, first.Version), reply)
+	case request.Action == wire.AdminMuteAll:
+		r.writer.StageCommand(request.Command, func() { r.muteAll(&request, first != nil, reply) })
+	default:
+		r.writer.StageCommand(request.Command, func() { r.runAdminRequest(&request, reply) })
+	}
+}
+
+// admitCommand returns the refusal of a copy of the member's command that must not run, or nil.
+// isStored means that the log has the command, so no error may say that nothing has changed.
+func (m *Member) admitCommand(request *wire.AdminRequest, isStored bool) *protocol.Error {
+	if request.Attempt < m.state.Attempt {
+		// The client may have had a refusal on its later connection.
+		return protocol.NewUnavailableError(newStaleAttemptError(request.Attempt, m.state.Attempt).Message)
+	}
+	refusal := m.room.chargeCommand(m.state.Record.Identity, request.Units)
+	switch {
+	case !isStored && refusal == nil:
+		return m.commandRefusals.FindRefusal(request.Command.Command)
+	case isStored && refusal != nil:
+		return protocol.NewUnavailableError(refusal.Message)
+	default:
+		return refusal
+	}
+}
+
+// recordRefusals returns reply, wrapped so that the member remembers a final error of command.
+func (m *Member) recordRefusals(command protocol.Command, reply func(wire.AdminReply)) func(wire.AdminReply) {
+	return func(result wire.AdminReply) {
+		m.commandRefusals.AddResult(command, result.Error)
+		reply(result)
+	}
+}
+
+// chargeCommand applies the limits on commands and on units to an identity, across its connections and joins.
+func (r *Room) chargeCommand(identity string, units int) *protocol.Error {
+	now, commandLimiter, unitLimiter := r.loop.Now(), r.commandLimiters[identity], r.rateLimiters[identity]
+	if refusal := commandLimiter.ChargeCommand(now, identityBurstCommands); refusal != nil {
+		return refusal
+	}
+	if refusal := unitLimiter.ChargeUnits(now, units, identityBurstUnits); refusal != nil {
+		return refusal
+	}
+	r.commandLimiters[identity], r.rateLimiters[identity] = commandLimiter, unitLimiter
+	return nil
 }
 
 func (r *Room) checkCommand(request *wire.AdminRequest) *protocol.Error {

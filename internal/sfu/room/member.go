@@ -46,6 +46,8 @@ type Member struct {
 	attachment *attachment
 	sender     senderState
 	recorder   calls.Recorder
+	// commandRefusals are those that this owner has sent.
+	commandRefusals wire.CommandRefusals
 	// leaveReason is what a follower knows of the member's leave in the room's roster.
 	leaveReason protocol.LeaveReason
 	// pacedUpdate stages the update that waits in the room's pacedMembers, or is nil.
@@ -89,6 +91,7 @@ func (r *Room) visitMembers(visit func(*Member)) {
 func (r *Room) InheritMember(state *wire.MemberState, failureTime eventloop.Time) {
 	m := r.addMember(&state.Record)
 	m.state, m.presenceTime = *state, m.presenceTime.Add(-state.AbsenceDuration)
+	m.state.Record = r.mutes.ApplyTo(state.Record)
 	m.sender.inheritedIndex, m.state.FinalDataIndex = state.FinalDataIndex, 0
 	if !m.isLocal() {
 		return
@@ -117,6 +120,7 @@ func (m *Member) HasJoinedThisOwner() bool { return m.hasJoinedThisOwner }
 
 // putMember adds a committed member, or applies its new record.
 func (r *Room) putMember(record *roster.Record) {
+	record = new(r.mutes.ApplyTo(*record))
 	m := r.members.Get(record.ID)
 	if m != nil && m.state.Record.Section != record.Section {
 		// The store has lost the replica's member, and has issued its ID again.

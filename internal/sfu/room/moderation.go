@@ -1,45 +1,48 @@
 package room
 
 import (
-	"slices"
+	"fmt"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
-	"github.com/curvato/steadycall/internal/sfu/enforcement"
 	"github.com/curvato/steadycall/internal/sfu/gatewaylink"
 	"github.com/curvato/steadycall/internal/sfu/moderation"
 	"github.com/curvato/steadycall/internal/sfu/reaction"
 	"github.com/curvato/steadycall/protocol"
 )
 
-// runStateCommand answers wire.AdminRunCommand. The data log must be loaded, since an admission has a position in it.
-func (r *Room) runStateCommand(request *wire.AdminRequest, reply func(wire.AdminReply)) {
+// runStateCommand answers wire.AdminRunCommand, whose first change is first, or nil if the log has none.
+// The data log must be loaded, since an admission has a position in it.
+func (r *Room) runStateCommand(request *wire.AdminRequest, first *roster.Change, reply func(wire.AdminReply)) {
 	staged, command := r.writer.Staged, &request.Command.Command
 	operation := moderation.Operation{Writer: r.writer, ID: request.Command, GetDataIndex: r.data.log.GetLastIndex}
-	first := staged.FindCommand(request.Command)
 	if first == nil {
-		refusal := r.checkCommand(request)
-		if refusal == nil && command.Action == protocol.ActionInvite {
+		var refusal *protocol.Error
+		switch command.Action {
+		case protocol.ActionInvite:
 			r.replyAfterCommit(wire.AdminReply{SenderRights: staged.GetMember(request.Command.SenderID).Rights, HasWaitingRoom: staged.GetMeeting().HasWaitingRoom}, reply)
 			return
-		}
-		if refusal == nil && command.Action == protocol.ActionListAudience {
+		case protocol.ActionListAudience:
 			r.listAudience(command.Query, reply)
 			return
-		}
-		if refusal == nil && command.Action == protocol.ActionStartRecording {
+		case protocol.ActionStartRecording:
 			r.startRecording(operation, reply)
 			return
-		}
-		if refusal == nil && operation.IsForAll() {
-			refusal = r.sweepBudget.CheckAvailable(r.loop.Now())
-		}
-		if refusal == nil && command.Action == protocol.ActionStopRecording {
+		case protocol.ActionStopRecording:
 			refusal = r.stageRecordingStop(operation)
-		} else if refusal == nil {
-			refusal = operation.StageFirstChange()
+		default:
+			if operation.IsForAll() {
+				refusal = r.sweepBudget.CheckAvailable(r.loop.Now())
+			}
+			if refusal == nil {
+				refusal = operation.StageFirstChange()
+			}
+		}
+		if refusal != nil && refusal.Code == protocol.ErrorNotFound && command.Action.GetSpec().IsRestriction {
+			r.enforceAbsence(request, reply)
+			return
 		}
 		if refusal != nil {
 			r.replyAfterCommit(wire.AdminReply{Error: refusal}, reply)
@@ -47,45 +50,36 @@ func (r *Room) runStateCommand(request *wire.AdminRequest, reply func(wire.Admin
 		}
 		first = &staged.GetLog()[len(staged.GetLog())-1]
 	}
-	if command.Action == protocol.ActionStopRecording {
-		r.enforceRestriction(enforcement.Restriction{Version: first.Version, Identities: []string{protocol.RecorderIdentity}}, reply)
-		return
+	switch {
+	case operation.IsForAll():
+		r.completeCommandForAll(operation, first.Version, reply)
+	case command.Action == protocol.ActionStopRecording:
+		r.enforceRestriction(newRestriction(request, first.Version), reply)
+	case command.Action.GetSpec().IsRestriction:
+		r.enforceRestriction(newRestriction(request, first.Version, first.Record.ID), reply)
+	default:
+		r.confirmStoredCommand(reply)
 	}
-	if !operation.IsForAll() {
-		r.confirmCommand(operation, newRestriction(request, first.Version, first.Record.ID), reply)
-		return
-	}
-	restriction, firstVersion := enforcement.Restriction{CoversEveryone: true, UsesMuteVersions: true}, first.Version
-	eventloop.VisitInSteps(r.loop, staged.ListRecords(), func(target *roster.Record) {
-		if r.isClosed {
-			return
-		}
-		if operation.StageForMember(target.ID, firstVersion) {
-			r.sweepBudget.ChargeChange(r.loop.Now(), staged.GetMemberCount())
-		}
-		if record := staged.GetMember(target.ID); record != nil && record.BlockedSources.Intersect(command.Sources) != (protocol.Publishing{}) {
-			restriction.MemberIDs = append(restriction.MemberIDs, target.ID)
-		}
-	}, func() {
-		if !r.isClosed {
-			restriction.Version = staged.GetVersion()
-			r.confirmCommand(operation, restriction, reply)
-		}
-	})
 }
 
-// confirmCommand awaits restriction if operation mutes a source. Anything else is in effect once it is stored.
-func (r *Room) confirmCommand(operation moderation.Operation, restriction enforcement.Restriction, reply func(wire.AdminReply)) {
-	if operation.GetMutedSources() != (protocol.Publishing{}) {
-		// A member without any right acknowledges no change, and no replica forwards its media.
-		restriction.MemberIDs = slices.DeleteFunc(restriction.MemberIDs, func(id protocol.MemberID) bool {
-			record := r.writer.Staged.GetMember(id)
-			return record != nil && !record.Rights.HasAny()
-		})
-		r.enforceRestriction(restriction, reply)
-		return
-	}
-	r.confirmStoredCommand(reply)
+// completeCommandForAll brings each member up to operation, whose first change has firstVersion, and then answers it.
+func (r *Room) completeCommandForAll(operation moderation.Operation, firstVersion uint64, reply func(wire.AdminReply)) {
+	staged, command := r.writer.Staged, &operation.ID.Command
+	eventloop.VisitInSteps(r.loop, staged.ListRecords(), func(target *roster.Record) {
+		if !r.isClosed && operation.StageForMember(target.ID, firstVersion) {
+			r.sweepBudget.ChargeChange(r.loop.Now(), staged.GetMemberCount())
+		}
+	}, func() {
+		switch {
+		case r.isClosed:
+		case command.Action.GetSpec().IsRestriction:
+			r.enforceForAll(func(record *roster.Record) bool {
+				return record.BlockedSources.Intersect(command.Sources) != protocol.Publishing{}
+			}, reply)
+		default:
+			r.confirmStoredCommand(reply)
+		}
+	})
 }
 
 func (r *Room) confirmStoredCommand(reply func(wire.AdminReply)) {
@@ -100,15 +94,13 @@ func (r *Room) replyAfterCommit(result wire.AdminReply, reply func(wire.AdminRep
 
 // chargeOwnChange applies the pace of updates to a member's command for its own entry.
 func (r *Room) chargeOwnChange() *protocol.Error {
-	now := r.loop.Now()
-	if len(r.writer.Staged.GetLog()) >= maxUnpacedLogLength && now < r.nextOwnChangeTime {
-		return &protocol.Error{
-			Code: protocol.ErrorRateLimited, RetryAfterMillis: time.Second.Milliseconds(),
-			Message: "the room has had too many changes, and takes one each " + pacedUpdateInterval.String(),
-		}
+	if len(r.writer.Staged.GetLog()) < maxUnpacedLogLength || r.ownChangeLimiter.ChargeUnits(r.loop.Now(), 1, ownChangeBurstCount) == nil {
+		return nil
 	}
-	r.nextOwnChangeTime = now.Add(pacedUpdateInterval)
-	return nil
+	return &protocol.Error{
+		Code: protocol.ErrorRateLimited, RetryAfterMillis: time.Second.Milliseconds(),
+		Message: fmt.Sprintf("the room has had too many changes, and takes %d a second with bursts of %d", wire.UnitsPerSecond, ownChangeBurstCount),
+	}
 }
 
 // sendChangedRights sends a Joined if the member's rights differ from those of the latest one. The roster must be loaded.

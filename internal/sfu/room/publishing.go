@@ -27,8 +27,8 @@ func (m *Member) handleUpdate(update protocol.Update) {
 		if staged == nil {
 			return
 		}
-		if record := staged.ApplyUpdate(latest); record != *staged {
-			r.writer.StageUpdate(record)
+		if muted := r.writer.Staged.GetMutes().ApplyTo(*staged); muted.ApplyUpdate(latest) != muted {
+			r.writer.StageUpdate(muted.ApplyUpdate(latest))
 		}
 		r.writer.RunAfterCommit(func() {
 			m.Send(protocol.ServerMessage{Ack: &protocol.Ack{UpdateSequence: update.Sequence, RosterVersion: m.getVisibleVersion()}})

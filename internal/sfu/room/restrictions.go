@@ -8,10 +8,16 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/enforcement"
+	"github.com/curvato/steadycall/protocol"
 )
 
-// progressInterval spaces the reports of a restriction's pending identities to its gateway.
-const progressInterval = 100 * time.Millisecond
+const (
+	// progressInterval spaces the reports of a restriction's pending identities to its gateway.
+	progressInterval = 100 * time.Millisecond
+	// ackRequestDelay is how long a stored restriction waits for the other nodes, before it asks its members' clients to
+	// acknowledge it. A shorter one costs more messages without a fault.
+	ackRequestDelay = 40 * time.Millisecond
+)
 
 // roomEnforcement connects a room's enforcement.Ledger to its writer, its standbys and the server API.
 type roomEnforcement struct {
@@ -29,6 +35,8 @@ type restrictionRequest struct {
 	isStored bool
 	// expiryTime is when its gateway has stopped waiting, and progressTime when it is next told what is pending.
 	expiryTime, progressTime eventloop.Time
+	// ackRequestTime is when its members' clients are asked for their acknowledgements, or 0 if none is due.
+	ackRequestTime eventloop.Time
 }
 
 // loadEnforcement continues the exposure records of the claimed header.
@@ -50,6 +58,11 @@ func (r *Room) loadEnforcement() {
 // enforceRestriction tells reply when the staged restriction is stored, and when it is enforced.
 // It does neither if the room closes first. The gateway then repeats the request to the next owner.
 func (r *Room) enforceRestriction(restriction enforcement.Restriction, reply func(wire.AdminReply)) *restrictionRequest {
+	// A member without any right acknowledges no change, and no replica serves it.
+	restriction.MemberIDs = slices.DeleteFunc(slices.Clone(restriction.MemberIDs), func(id protocol.MemberID) bool {
+		record := r.writer.Staged.GetMember(id)
+		return record != nil && !record.Rights.HasAny()
+	})
 	expiryTime := r.loop.Now().Add(wire.AdminTimeout)
 	request := &restrictionRequest{Restriction: restriction, reply: reply, expiryTime: expiryTime}
 	r.service.restrictionCount++
@@ -63,12 +76,42 @@ func (r *Room) enforceRestriction(restriction enforcement.Restriction, reply fun
 			return
 		}
 		request.isStored = true
+		// A client acknowledges a change of its own entry unasked, and a restriction of everyone need not have one.
+		if restriction.CoversEveryone && !r.isFollower() {
+			request.ackRequestTime = r.loop.Now().Add(ackRequestDelay)
+		}
 		r.enforcement.ledger.ExpediteDismissals()
 		r.holders.CheckStandbys()
 		r.holders.RequestVersionAcks(restriction.Version)
 		r.scheduleEnforcement()
 	})
 	return request
+}
+
+// enforceForAll is enforceRestriction for the staged mutes or blocks of each member that isCovered selects.
+func (r *Room) enforceForAll(isCovered func(*roster.Record) bool, reply func(wire.AdminReply)) {
+	staged := r.writer.Staged
+	restriction := enforcement.Restriction{Version: staged.GetVersion(), CoversEveryone: true}
+	// Each change of a member that may publish is sent to every client. A later version may reach none of them.
+	if last := staged.FindLastChange(func(change *roster.Change) bool { return !change.IsPrivate() && !change.Record.IsWaiting }); last != nil {
+		restriction.Version = last.Version
+	}
+	for _, record := range staged.ListRecords() {
+		// An outdated replica may lack a demotion.
+		if (record.Rights.CanPublish || record.DemotedRights.CanPublish) && isCovered(record) {
+			restriction.MemberIDs = append(restriction.MemberIDs, record.ID)
+		}
+	}
+	r.enforceRestriction(restriction, reply)
+}
+
+// enforceAbsence answers a restriction that has no member with ErrorNotFound, once the leaves that it covers are enforced.
+func (r *Room) enforceAbsence(request *wire.AdminRequest, reply func(wire.AdminReply)) {
+	restriction := enforcement.Restriction{Version: r.writer.Staged.GetVersion(), CoversEveryone: true}
+	if request.GetRestrictedIdentity() != "" {
+		restriction = newRestriction(request, restriction.Version)
+	}
+	r.enforceRestriction(restriction, replyAbsence(request, reply))
 }
 
 // scheduleEnforcement lets the acknowledgements of one loop iteration share an evaluation.
@@ -102,6 +145,7 @@ func (r *Room) AdvanceEnforcement() {
 	for _, request := range state.requests {
 		if isAnswered := r.answerRequest(request); !isAnswered && r.loop.Now() < request.expiryTime {
 			waiting = append(waiting, request)
+			r.requestAcksIfDue(request)
 		}
 	}
 	state.requests = waiting
@@ -129,6 +173,25 @@ func (r *Room) answerRequest(request *restrictionRequest) (isAnswered bool) {
 		request.reply(wire.AdminReply{Enforcement: &wire.Enforcement{Pending: slices.Compact(pending)}})
 	}
 	return false
+}
+
+// requestAcksIfDue repeats the confirmation of each connection whose Applied request may need. A client answers every
+// confirmed Joined with one, so this costs no roster change.
+func (r *Room) requestAcksIfDue(request *restrictionRequest) {
+	ledger := r.enforcement.ledger
+	if request.ackRequestTime == 0 {
+		return
+	}
+	if r.loop.Now() < request.ackRequestTime && len(ledger.ListDroppedGrants()) == 0 {
+		r.enforcement.timer.SetNoLaterThan(request.ackRequestTime)
+		return
+	}
+	request.ackRequestTime = 0
+	eventloop.VisitInSteps(r.loop, ledger.ListUnapplied(request.Restriction), func(id protocol.MemberID) {
+		if m := r.members.Get(id); !r.isClosed && m != nil && m.attachment != nil && m.attachment.isConfirmed {
+			m.sendConfirmation()
+		}
+	}, nil)
 }
 
 // HandleHolderAck takes the roster version that the replica with grant has reached.

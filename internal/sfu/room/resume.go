@@ -130,9 +130,14 @@ func (m *Member) confirmAttachment(a *attachment) {
 		m.bindAttachment(a)
 		return
 	}
+	m.sendConfirmation()
+}
+
+// sendConfirmation sends a Joined that changes nothing but a provisional state. The member must be attached.
+func (m *Member) sendConfirmation() {
 	joined := m.newJoined()
 	joined.IsConfirmation = true
-	a.sendJoined(joined, nil)
+	m.attachment.sendJoined(joined, nil)
 }
 
 // commitResumes stages the first waiting resumes in one transaction, and calls done after its commit.

@@ -109,6 +109,8 @@ type Room struct {
 	// localCount counts the members whose media this node forwards.
 	localCount    int
 	rosterVersion uint64
+	// mutes are those at rosterVersion.
+	mutes roster.RoomMutes
 	// loadedVersion is the roster version at this node's claim.
 	loadedVersion uint64
 	// endVersion is that of the last leave of the latest end of a room above maxAnnouncedEndSize, or 0.
@@ -123,12 +125,12 @@ type Room struct {
 	encodedRoster      encodedRoster
 	audience           roomAudience
 	resumes            roomResumes
-	// rateLimiters holds, by identity, the buckets that are not full.
-	rateLimiters map[string]wire.RateLimiter
+	// rateLimiters and commandLimiters hold, by identity, the buckets that are not full.
+	rateLimiters, commandLimiters map[string]wire.RateLimiter
 	// pacedMembers holds the members whose update waits for its turn.
 	pacedMembers []*Member
-	// nextOwnChangeTime paces the commands of members for their own entries.
-	nextOwnChangeTime eventloop.Time
+	// ownChangeLimiter paces the commands of members for their own entries.
+	ownChangeLimiter  wire.RateLimiter
 	sweepBudget       moderation.SweepBudget
 	serverDataLimiter wire.RateLimiter
 	recordingStarts   []*recordingStart
@@ -148,7 +150,7 @@ func (s *Service) NewRoom(name string, epoch profile.Epoch, logger *slog.Logger,
 		sectionIndex: sectionIndex,
 		service:      s, loop: s.config.Loop, logger: logger, name: name, epoch: epoch, host: host, holders: holders,
 		attachments: map[*attachment]struct{}{}, rateLimiters: map[string]wire.RateLimiter{},
-		attachedTime: s.config.Loop.Now(),
+		commandLimiters: map[string]wire.RateLimiter{}, attachedTime: s.config.Loop.Now(),
 	}
 }
 
@@ -206,7 +208,9 @@ func (r *Room) getGrant() roster.Grant { return r.service.config.NewGrant(r.epoc
 // RunTick does the work that no event triggers. The caller calls it about once a second.
 func (r *Room) RunTick() {
 	now := r.loop.Now()
-	maps.DeleteFunc(r.rateLimiters, func(_ string, limiter wire.RateLimiter) bool { return limiter.IsFull(now) })
+	isFull := func(_ string, limiter wire.RateLimiter) bool { return limiter.IsFull(now) }
+	maps.DeleteFunc(r.rateLimiters, isFull)
+	maps.DeleteFunc(r.commandLimiters, isFull)
 	r.runDataTick()
 	r.broadcastAudience()
 	r.visitMembers((*Member).runTick)

@@ -16,6 +16,7 @@ import (
 // closed. A large roster takes several steps, during which the room works as without a writer.
 func (r *Room) ReconcileMembers(writer *roster.Writer, done func()) {
 	r.loadedVersion = writer.Committed.GetVersion()
+	r.SetMutes(writer.Committed.GetMutes())
 	eventloop.VisitInSteps(r.loop, writer.Committed.ListRecords(), func(record *roster.Record) {
 		if !r.isClosed {
 			r.putMember(record)
@@ -61,6 +62,7 @@ func (r *Room) LoadRoster() {
 		}
 	}
 	r.host.HandleCountChange()
+	r.completeMutes()
 	r.continueResumes()
 	r.bindWaitingAttachments()
 	r.RunDeferred()
@@ -106,6 +108,7 @@ func (r *Room) runBacklog() {
 
 func (r *Room) handleCommit(changes []roster.Change) {
 	r.rosterVersion = changes[len(changes)-1].Version
+	r.SetMutes(r.writer.Committed.GetMutes())
 	r.outbox.AddChanges(changes)
 	if !r.isFollower() {
 		r.broadcastChanges(changes)

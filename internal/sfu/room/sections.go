@@ -76,7 +76,11 @@ func (m *Member) handleFollowerRequest(message *protocol.ClientMessage) {
 		m.media.End()
 	// Only the writer can date the requests of an update without RequestVersions.
 	case update != nil && update.RequestVersions != nil && m.state.Record.Rights.CanPublish:
-		m.applyUpdate(*update)
+		// The writer may never get the update. So it overrides only the mutes that are known here, whatever it claims.
+		known, claimed := m.state.Record.MuteVersions, *update.RequestVersions
+		m.applyUpdate(protocol.Update{Sequence: update.Sequence, Publishing: update.Publishing, RequestVersions: &protocol.SourceVersions{
+			Microphone: min(claimed.Microphone, known.Microphone), Camera: min(claimed.Camera, known.Camera), Screen: min(claimed.Screen, known.Screen),
+		}})
 	}
 }
 

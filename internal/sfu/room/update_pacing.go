@@ -7,6 +7,8 @@ import "time"
 const (
 	maxUnpacedLogLength = 40_000
 	pacedUpdateInterval = 20 * time.Millisecond
+	// ownChangeBurstCount is how many commands for their own entries the members of such a room can send at once.
+	ownChangeBurstCount = 200
 )
 
 // stageWhenDue calls stage at once, or in the member's turn. A later call replaces one that still waits.

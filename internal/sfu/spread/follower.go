@@ -19,7 +19,9 @@ type Follower struct {
 	// writerAddress has sent the latest feed with position. It differs from the hub's while a later owner cannot claim.
 	writerAddress string
 	// position is that of the latest roster that this term has staged, or zero.
-	position     roster.FeedPosition
+	position roster.FeedPosition
+	// settleTime is when position is stored although no change has carried it, or 0.
+	settleTime   eventloop.Time
 	restrictions map[uint64]*forwardedRestriction
 	// storedAddresses are the room's holders in the latest header that was read.
 	storedAddresses []string
@@ -98,11 +100,11 @@ func (f *Follower) runAfterCommit(callback func()) {
 func (f *Follower) stageRoster(position roster.FeedPosition, fed *wire.SectionRoster) {
 	writer := f.Roster.GetWriter()
 	isNewWriter := position.Epoch != writer.GetStagedSpan().Position.Epoch
-	f.position = position
+	f.position, f.settleTime = position, f.loop.Now().Add(messageInterval)
 	for _, leave := range fed.Leaves {
 		f.Roster.SetLeaveReason(leave.MemberID, leave.Reason)
 	}
-	writer.StageFeed(position, fed.Records)
+	writer.StageFeed(position, fed.Records, fed.Mutes)
 	if isNewWriter || len(fed.Records) == 0 {
 		// The hub relies on the section only from a committed position on.
 		writer.StageHeader()
@@ -140,6 +142,12 @@ func (f *Follower) RunTick() {
 		f.setDirectory(&wire.SectionDirectory{States: []wire.SectionState{{Section: relay.Section{HasSenders: true}}}})
 	}
 	now := f.loop.Now()
+	if f.settleTime != 0 && now >= f.settleTime {
+		// Until the hub knows that the section has settled, each of its restrictions depends on the section's answer.
+		if f.settleTime = 0; f.Roster.GetWriter().GetHeader().Span.Position.Precedes(f.position) {
+			f.Roster.GetWriter().StageHeader()
+		}
+	}
 	isUnknown := f.hub.state.Owner.Address == "" && f.hub.lookupTime == 0
 	isOverdue := now.Sub(max(f.hub.inputTime, f.hub.lookupTime, f.startTime)) >= lookupTimeout
 	if (isUnknown || isOverdue) && !f.isReading && f.Roster.GetWriter() != nil {
@@ -177,7 +185,7 @@ func (f *Follower) verifyListing(roster.Header) {
 		f.readRoom(func(roster.Header) {
 			f.Logger.Warn("section ended, because its room does not list it")
 			f.position = roster.FeedPosition{}
-			writer.StageFeed(writer.GetStagedSpan().Position, nil)
+			writer.StageFeed(writer.GetStagedSpan().Position, nil, roster.RoomMutes{})
 		})
 	})
 }

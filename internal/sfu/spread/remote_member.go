@@ -37,7 +37,7 @@ func (s *remoteSection) startRevision() {
 }
 
 func (s *remoteSection) buildRoster() *wire.SectionRoster {
-	built := &wire.SectionRoster{Records: make([]roster.Record, 0, s.members.GetCount())}
+	built := &wire.SectionRoster{Records: make([]roster.Record, 0, s.members.GetCount()), Mutes: s.hub.Roster.GetMutes()}
 	for m := range s.members.IterateValues() {
 		state := m.state
 		built.Records = append(built.Records, state.Record)

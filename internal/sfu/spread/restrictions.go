@@ -16,6 +16,9 @@ const (
 	// leaveAckLifetime is how long a client's acknowledgement is repeated. A section that has missed it keeps the
 	// member's leave pending while it has an exposure record.
 	leaveAckLifetime = 15 * time.Second
+	// A section that has not answered within answerTimeout is treated like a dropped holder: the acknowledgements of its
+	// members' clients then enforce a restriction too. A shorter one relies on the clients more often.
+	answerTimeout = 500 * time.Millisecond
 	// With more than maxUnsettledLeaves, a section is asked about every restriction.
 	maxUnsettledLeaves = 1024
 )
@@ -23,7 +26,7 @@ const (
 // restriction is one that the Hub's room has stored.
 type restriction struct {
 	wire.SectionRestriction
-	checkTime eventloop.Time
+	startTime, checkTime eventloop.Time
 	// indexes are the sections that it concerns, and answers is keyed by section.
 	indexes []int
 	answers map[int]wire.Enforcement
@@ -33,6 +36,8 @@ type leave struct {
 	wire.SectionLeave
 	identity string
 	revision uint64
+	// isAcknowledged means that the client has requested or acknowledged it.
+	isAcknowledged bool
 }
 
 type leaveAck struct {
@@ -44,7 +49,7 @@ type leaveAck struct {
 func (h *Hub) CheckRestriction(stored wire.SectionRestriction, memberIDs []protocol.MemberID) wire.Enforcement {
 	result := wire.Enforcement{IsEnforced: true}
 	indexes := slices.DeleteFunc(slices.Clone(h.Roster.GetWriter().GetHeader().Span.Indexes), func(index int) bool {
-		return !h.getSection(index).mayServe(stored, memberIDs)
+		return !h.getSection(index).mayServe(stored, memberIDs, false)
 	})
 	if len(indexes) == 0 {
 		return result
@@ -52,13 +57,16 @@ func (h *Hub) CheckRestriction(stored wire.SectionRestriction, memberIDs []proto
 	r := h.findRestriction(stored.ID)
 	isChanged := r == nil || !slices.Equal(r.MemberIDs, stored.MemberIDs)
 	if r == nil {
-		r = &restriction{answers: map[int]wire.Enforcement{}}
+		r = &restriction{startTime: h.loop.Now(), answers: map[int]wire.Enforcement{}}
 		h.restrictions = append(h.restrictions, r)
 	}
 	r.SectionRestriction, r.indexes, r.checkTime = stored, indexes, h.loop.Now()
 	var silentIndexes []int
 	for _, index := range indexes {
 		answer, hasAnswered := r.answers[index]
+		if !hasAnswered && h.loop.Now().Sub(r.startTime) >= answerTimeout && !h.getSection(index).mayServe(stored, stored.MemberIDs, true) {
+			continue
+		}
 		result.IsEnforced, result.Pending = result.IsEnforced && answer.IsEnforced, append(result.Pending, answer.Pending...)
 		if !hasAnswered {
 			silentIndexes = append(silentIndexes, index)
@@ -74,13 +82,14 @@ func (h *Hub) CheckRestriction(stored wire.SectionRestriction, memberIDs []proto
 }
 
 // mayServe reports whether a node of the section may serve one of memberIDs, or a former member that stored covers.
-func (s *remoteSection) mayServe(stored wire.SectionRestriction, memberIDs []protocol.MemberID) bool {
+// If trustsClients, it omits the acknowledged leaves.
+func (s *remoteSection) mayServe(stored wire.SectionRestriction, memberIDs []protocol.MemberID, trustsClients bool) bool {
 	// A member that has left since the restriction is not known by its identity, unless the restriction names that.
 	coversEveryLeave := stored.CoversEveryone || len(stored.Identities) == 0
 	return !s.hasSettled ||
 		slices.ContainsFunc(memberIDs, func(id protocol.MemberID) bool { return s.members.Get(id) != nil }) ||
 		slices.ContainsFunc(s.unsettledLeaves, func(each leave) bool {
-			return coversEveryLeave || slices.Contains(stored.Identities, each.identity)
+			return (!trustsClients || !each.isAcknowledged) && (coversEveryLeave || slices.Contains(stored.Identities, each.identity))
 		})
 }
 
@@ -88,12 +97,13 @@ func (s *remoteSection) recordLeave(record *roster.Record) {
 	if len(s.unsettledLeaves) == maxUnsettledLeaves {
 		s.unsettledLeaves, s.hasSettled, s.minSettledRevision = nil, false, s.revision-1
 	}
-	added := leave{wire.SectionLeave{MemberID: record.ID}, record.Identity, s.revision}
+	added := leave{wire.SectionLeave{MemberID: record.ID}, record.Identity, s.revision, false}
 	if writer := s.hub.Roster.GetWriter(); writer != nil {
 		if change := writer.Committed.FindLeave(record.ID); change != nil && change.Record.RequestID == record.RequestID {
 			added.Reason = change.Reason
 		}
 	}
+	added.isAcknowledged = added.Reason == protocol.LeaveRequested || slices.Contains(s.listLeaveAcks(), record.ID)
 	s.unsettledLeaves = append(s.unsettledLeaves, added)
 }
 
@@ -168,6 +178,11 @@ func (h *Hub) handleAnswers(index int, answers []wire.SectionAnswer) {
 func (h *Hub) HandleLeaveAck(record *roster.Record) {
 	if s := h.sections.Get(record.Section); s != nil {
 		s.leaveAcks = append(s.leaveAcks, leaveAck{record.ID, h.loop.Now()})
+		for index := range s.unsettledLeaves {
+			if each := &s.unsettledLeaves[index]; each.MemberID == record.ID {
+				each.isAcknowledged = true
+			}
+		}
 		s.markChanged()
 	}
 }

@@ -1,0 +1,118 @@
+package moderation_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/protocol"
+)
+
+func (m *meeting) joinAs(identity string) *client {
+	return m.startClient(func(c *client) { c.Claims.Identity = identity })
+}
+
+// repeatCommand sends the command with sequence again, and returns the code of its result.
+func (m *meeting) repeatCommand(sender *client, sequence uint32, sent command) protocol.ErrorCode {
+	sender.RepeatCommand(sequence, sent)
+	m.WaitUntil(15*time.Second, "the repetition has a result", func() bool { return sender.GetPendingCount() == 0 })
+	if err := sender.CommandResults[sequence].Error; err != nil {
+		return err.Code
+	}
+	return ""
+}
+
+func TestRepeatedMuteAllSparesALaterSpeaker(t *testing.T) {
+	runInBothLayouts(t, func(t *testing.T, m *meeting) {
+		speaker := m.guests[1]
+		m.requestSources(speaker, protocol.Publishing{})
+		m.runHostCommands(muteAllCommand)
+		m.requestSources(speaker, microphone)
+		m.killOwner()
+		checkEqual(t, "the code of the repetition", "", m.repeatCommand(m.host, 1, muteAllCommand))
+		checkEqual(t, "the speaker's sources", microphone, m.readMember(speaker).Publishing)
+	})
+}
+
+func TestRepeatedRemovalKeepsALaterPromotion(t *testing.T) {
+	t.Parallel()
+	m := startMeeting(t, 0, 1)
+	identity := m.guests[0].Claims.Identity
+	removal := command{Action: protocol.ActionRemove, Identity: identity}
+	m.runHostCommands(removal)
+	guest := m.joinAs(identity)
+	m.runHostCommands(command{Action: protocol.ActionPromote, Identity: identity, Rights: hostRight})
+	checkEqual(t, "the code of the repetition", "", m.repeatCommand(m.host, 1, removal))
+	checkEqual(t, "the host right after a reload", true, m.reloadClient(guest).Rights.IsHost)
+}
+
+func TestSupersededConnectionRunsNoCommand(t *testing.T) {
+	t.Parallel()
+	for _, sent := range []command{{Action: protocol.ActionRemove}, {Action: protocol.ActionPromote, Rights: hostRight}} {
+		m := startMeeting(t, 0, 0)
+		sent.Identity = "late"
+		paused := m.host.GetGateway()
+		paused.SetPaused(true)
+		m.checkCommand(m.host, sent, protocol.ErrorNotFound)
+		// The next owner has no record of the refusal.
+		m.killOwner()
+		guest := m.startClient(func(c *client) { c.Claims.Identity, c.OnlyGateway = sent.Identity, m.host.GetGateway() })
+		paused.SetPaused(false)
+		m.Loop.RunFor(3 * time.Second)
+		checkEqual(t, "the guest's host right", false, m.readMember(guest).IsHost)
+	}
+}
+
+func TestRepetitionGetsTheFirstRefusal(t *testing.T) {
+	t.Parallel()
+	for name, injectFault := range map[string]func(*meeting){
+		"no fault": func(*meeting) {}, "new owner": (*meeting).killOwner, "new connection": func(m *meeting) { m.host.Disconnect() },
+	} {
+		m := startMeeting(t, 0, 0)
+		promotion := command{Action: protocol.ActionPromote, Identity: "late", Rights: hostRight}
+		m.checkCommand(m.host, promotion, protocol.ErrorNotFound)
+		guest := m.joinAs(promotion.Identity)
+		injectFault(m)
+		checkEqual(t, name+": the code of the repetition", protocol.ErrorNotFound, m.repeatCommand(m.host, 1, promotion))
+		checkEqual(t, name+": the guest's host right", false, m.readMember(guest).IsHost)
+	}
+}
+
+func TestGatewayRepeatsNoRequestAfterALongPause(t *testing.T) {
+	t.Parallel()
+	m := startMeeting(t, 0, 1)
+	paused := m.Gateways[0]
+	m.host.OnlyGateway = m.Gateways[1]
+	paused.Run(func() {
+		paused.Gateway.RunCommand(room, command{Action: protocol.ActionLock}, func(wire.Enforcement, *protocol.Error) {})
+	})
+	m.WaitUntil(time.Second, "the lock is stored", func() bool { return m.ReadRoster(room).RoomState.IsLocked })
+	paused.SetPaused(true)
+	m.killOwner()
+	m.runHostCommands(command{Action: protocol.ActionUnlock})
+	m.Loop.RunFor(roster.Retention + time.Minute)
+	m.runHostCommands(command{Action: protocol.ActionRaiseHand})
+	paused.SetPaused(false)
+	m.Loop.RunFor(10 * time.Second)
+	checkEqual(t, "the lock", false, m.ReadRoster(room).RoomState.IsLocked)
+}
+
+func TestConnectionsOfAnIdentityShareTheCommandLimit(t *testing.T) {
+	t.Parallel()
+	m := startMeeting(t, 0, 0)
+	startTime, startVersion := m.Loop.Now(), m.ReadHeader(room).Version
+	for cycle := range 10 {
+		for index := range protocol.MaxPendingCommands {
+			m.host.SendCommand(command{Action: protocol.ActionSetRoomAttributes, Attributes: newAttributes("key", fmt.Sprint(cycle, index))})
+		}
+		m.WaitUntil(time.Second, "the commands have results", func() bool { return m.host.GetPendingCount() == 0 })
+		m.host.Disconnect()
+		m.WaitUntil(time.Second, "the host has resumed", m.host.IsConfirmed)
+	}
+	maxCount := 2*protocol.MaxPendingCommands + uint64(m.Loop.Now().Sub(startTime)/protocol.CommandInterval)
+	if count := m.ReadHeader(room).Version - startVersion; count > maxCount || count < 2*protocol.MaxPendingCommands {
+		t.Fatalf("%d commands have taken effect, expected %d to %d", count, 2*protocol.MaxPendingCommands, maxCount)
+	}
+}
