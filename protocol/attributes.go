@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"strings"
 )
 
 // Limits on the JSON text of Attributes. Each roster change repeats a member's, and each write of a room repeats its own.
@@ -16,13 +17,17 @@ const (
 // Attributes is an immutable map of strings, held as its canonical JSON text so that it is comparable. The zero value is empty.
 type Attributes string
 
+// optionalEscapeReplacer undoes the escapes that json.Marshal adds for HTML, which must not count toward the limits.
+// Its first pair skips an escaped backslash.
+var optionalEscapeReplacer = strings.NewReplacer(`\\`, `\\`, `\u003c`, "<", `\u003e`, ">", `\u0026`, "&", `\u2028`, "\u2028", `\u2029`, "\u2029")
+
 // NewAttributes returns the Attributes with values.
 func NewAttributes(values map[string]string) Attributes {
 	if len(values) == 0 {
 		return ""
 	}
 	text, _ := json.Marshal(values) // A map of strings always marshals.
-	return Attributes(text)
+	return Attributes(optionalEscapeReplacer.Replace(string(text)))
 }
 
 // ParseAttributes returns the Attributes in text, which must be a JSON object of strings.

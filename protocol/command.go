@@ -158,6 +158,12 @@ func (c *Command) NeedsHostRight() bool {
 	return c.Identity != "" || !c.Action.GetSpec().AllowsOwnEntry
 }
 
+// IsConfirmedBy reports whether cause, which may be nil, is a leave of the command's sender that shows its effect.
+// Any end of the room does what a plain end asks for, but only the command's own shows a revocation.
+func (c *Command) IsConfirmedBy(cause *Error) bool {
+	return c.Action == ActionEnd && cause != nil && cause.LeaveReason == LeaveRoomEnded && (!c.RevokesTokens || cause.CommandSequence == c.Sequence)
+}
+
 // MustFollow reports whether a client must hold the command until earlier has a result, so that they take effect in order.
 func (c *Command) MustFollow(earlier *Command) bool {
 	return c.Action.GetSpec().SetsState && earlier.Action.GetSpec().SetsState &&

@@ -132,6 +132,8 @@ type RosterChange struct {
 	Kind    ChangeKind  `json:"kind"`
 	Member  Member      `json:"member"`
 	Reason  LeaveReason `json:"reason,omitempty"`
+	// CommandSequence is that of the member's own ActionEnd, if that has caused its leave.
+	CommandSequence uint32 `json:"commandSequence,omitempty"`
 	// Room, unless it is zero, is the room's new state. Such a change is an update that leaves Member as it was.
 	Room RoomState `json:"room,omitzero"`
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -156,7 +155,7 @@ func newOperationCommand[Reply any](usage, summary string, writeReply func(io.Wr
 		// A script takes the exit status 0 for an enforced request.
 		switch _, isPending := errors.AsType[*admin.PendingError](err); {
 		case options.isJSON && (err == nil || isPending):
-			return errors.Join(json.NewEncoder(command.OutOrStdout()).Encode(reply), err)
+			return errors.Join(admin.WriteJSON(command.OutOrStdout(), reply), err)
 		case err != nil:
 			return err
 		default:

@@ -74,7 +74,7 @@ func newCommandRequest(room string, id roster.CommandID) wire.AdminRequest {
 
 // callCommand sends a command of the server API to the owner of room.
 func (g *Gateway) callCommand(room string, command protocol.Command, done func(wire.AdminReply), preconditions []Precondition) {
-	g.callForRoom(newCommandRequest(room, roster.CommandID{CallID: g.allocateID(), Command: command}), done, preconditions...)
+	g.callForRoom(newCommandRequest(room, roster.CommandID{CallID: g.allocateCallID(), Command: command}), done, preconditions...)
 }
 
 // RunCommand runs a command of the server API. Its action must set state, and its Sequence is ignored.
@@ -108,7 +108,7 @@ func getAudiencePage(reply *wire.AdminReply) protocol.AudiencePage {
 
 // SendData delivers text once to the member with identity, or to every member if that is empty. done follows the commit.
 func (g *Gateway) SendData(room, identity, topic, text string, done func(*protocol.Error), preconditions ...Precondition) {
-	data := protocol.Data{Sequence: 1, Topic: topic, Text: text, RequestID: fmt.Sprintf("%016x", g.allocateID())}
+	data := protocol.Data{Sequence: 1, Topic: topic, Text: text, RequestID: fmt.Sprintf("%016x", g.allocateCallID(identity, topic, text))}
 	refusal := validateData(&data)
 	if refusal == nil && (!utf8.ValidString(text) || !utf8.ValidString(topic)) {
 		refusal = newBadRequest("text or topic is not valid UTF-8")
@@ -117,7 +117,8 @@ func (g *Gateway) SendData(room, identity, topic, text string, done func(*protoc
 		done(refusal)
 		return
 	}
-	g.callForRoom(wire.AdminRequest{Action: wire.AdminSendData, Room: room, Identity: identity, Data: data}, keepError(done), preconditions...)
+	request := wire.AdminRequest{Action: wire.AdminSendData, Room: room, Identity: identity, Data: data, HasIdempotencyKey: g.idempotencyKey != ""}
+	g.callForRoom(request, keepError(done), preconditions...)
 }
 
 // signInvitation returns an access token for a new identity, with the host's other rights.

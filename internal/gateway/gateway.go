@@ -63,6 +63,8 @@ type Gateway struct {
 	// unlinked holds the addresses that wait for their first heartbeat, and dialCount counts those of this tick.
 	unlinked  []string
 	dialCount int
+	// idempotencyKey is set during RunWithIdempotencyKey.
+	idempotencyKey string
 	// lastID numbers connections, links, attachments and admin calls. It starts
 	// at random, so that a restarted gateway repeats no ID.
 	lastID          uint64

@@ -14,8 +14,8 @@ type pendingCommand struct {
 	done    func(protocol.CommandResult, error)
 	timer   *eventloop.Timer
 	isSent  bool
-	// isUncertain means that a transmission may have taken effect, so the rate limit's refusal of another is no result.
-	isUncertain bool
+	// If sendCount exceeds 1, an earlier transmission may have taken effect, so a refusal by the rate limit is no result.
+	sendCount int
 }
 
 // SendCommand numbers and sends command, and calls done exactly once. Its error is ErrClosed or a *protocol.Error.
@@ -50,6 +50,7 @@ func (c *Client) takeUnsentCommand() *protocol.ClientMessage {
 		isHeld := slices.ContainsFunc(commands[:index], func(earlier *pendingCommand) bool { return pending.command.MustFollow(&earlier.command) })
 		if !pending.isSent && !c.isProvisional && !isHeld {
 			pending.isSent = true
+			pending.sendCount++
 			return &protocol.ClientMessage{Command: &pending.command}
 		}
 	}
@@ -63,8 +64,7 @@ func (r *requests) findCommand(sequence uint32) (index int) {
 func (c *Client) handleCommandResult(result *protocol.CommandResult) {
 	if index := c.requests.findCommand(result.Sequence); index >= 0 && result.Error != nil {
 		pending := c.requests.pendingCommands[index]
-		if code := result.Error.Code; code == protocol.ErrorUnavailable || code == protocol.ErrorRateLimited && pending.isUncertain {
-			pending.isUncertain = true
+		if code := result.Error.Code; code == protocol.ErrorUnavailable || code == protocol.ErrorRateLimited && pending.sendCount > 1 {
 			c.loop.RunAfter(protocol.CommandRetryDelay, func() {
 				if pending.isSent = false; !c.isClosed {
 					c.flushRequests()
@@ -100,7 +100,7 @@ func (c *Client) finishCommands(cause *protocol.Error) {
 	c.requests.pendingCommands = nil
 	for _, pending := range commands {
 		pending.timer.Stop()
-		if pending.command.Action == protocol.ActionEnd && cause != nil && cause.LeaveReason == protocol.LeaveRoomEnded {
+		if pending.command.IsConfirmedBy(cause) {
 			pending.done(protocol.CommandResult{}, nil)
 		} else {
 			pending.done(protocol.CommandResult{}, ErrClosed)

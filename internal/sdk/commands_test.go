@@ -92,3 +92,28 @@ func TestCommandWithAnUnknownOutcomeIsRepeated(t *testing.T) {
 	expectEqual(t, "transmissions", 3, countSentCommands(f))
 	expectEqual(t, "results", 1, resultCount)
 }
+
+func TestRateLimitIsNoResultOfACommandThatAnEarlierConnectionHasCarried(t *testing.T) {
+	f := newJoinedFixture(t)
+	resultCount := 0
+	f.client.SendCommand(removeCommand, func(protocol.CommandResult, error) { resultCount++ })
+	f.reconnect()
+	f.receive(protocol.ServerMessage{Joined: &protocol.Joined{MemberID: ownID, RosterVersion: 2}})
+	f.receive(protocol.ServerMessage{CommandResult: &protocol.CommandResult{Sequence: 1, Error: &protocol.Error{Code: protocol.ErrorRateLimited}}})
+	f.loop.RunFor(protocol.CommandRetryDelay)
+	expectEqual(t, "results", 0, resultCount)
+	expectEqual(t, "transmissions on the second connection", 2, countSentCommands(f))
+}
+
+func TestOnlyItsOwnLeaveConfirmsARevokingEnd(t *testing.T) {
+	for sequence, expected := range []error{ErrClosed, nil} {
+		f := newJoinedFixture(t)
+		endErr := errors.New("no result")
+		f.client.SendCommand(protocol.Command{Action: protocol.ActionEnd, RevokesTokens: true}, func(_ protocol.CommandResult, err error) { endErr = err })
+		_, version := f.client.GetRoster()
+		f.receive(protocol.ServerMessage{Roster: &protocol.RosterChanges{Changes: []protocol.RosterChange{{
+			Version: version + 1, Kind: protocol.ChangeLeave, Member: protocol.Member{ID: ownID}, Reason: protocol.LeaveRoomEnded, CommandSequence: uint32(sequence),
+		}}}})
+		expectEqual(t, "error of the end", expected, endErr)
+	}
+}

@@ -109,7 +109,7 @@ func (c *Client) handleMemberLeft(change protocol.RosterChange) {
 		c.acknowledgeLeave(change.Version)
 		c.closeWithError(&protocol.Error{
 			Code: protocol.ErrorLeft, Message: "the member left the roster with reason " + string(change.Reason),
-			IsFatal: true, LeaveReason: change.Reason, RosterVersion: change.Version,
+			IsFatal: true, LeaveReason: change.Reason, RosterVersion: change.Version, CommandSequence: change.CommandSequence,
 		})
 	}
 }

@@ -70,3 +70,26 @@ test('attributes and reactions beyond their limits are refused before they are s
   const sendBursts = () => Array.from({ length: 100 * MAX_REACTION_BURST }, () => limiter.chargeReaction('👍'));
   assert.throws(sendBursts, { code: 'rate-limited' });
 });
+
+test('only the leave that it has caused confirms an end with revoke', async () => {
+  const [overtaken, confirmed] = [undefined, 1].map((commandSequence) => {
+    const sender = new CommandSender(() => {});
+    const result = sender.sendCommand({ action: 'end', revoke: true });
+    sender.handleLeave(commandSequence);
+    sender.close('room-ended');
+    return result;
+  });
+  await assert.rejects(overtaken, { code: 'disconnected' });
+  await confirmed;
+});
+
+test('a rate limit is no result of a command that an earlier connection has carried', async (context) => {
+  context.mock.timers.enable({ apis: ['setTimeout'] });
+  const sender = new CommandSender(() => {});
+  sender.handleJoined(true);
+  const result = sender.sendCommand({ action: 'lock' });
+  sender.handleJoined(true);
+  sender.handleResult({ sequence: 1, enforced: false, error: { code: 'rate-limited', message: '' } });
+  sender.handleResult({ sequence: 1, enforced: true });
+  assert.deepEqual(await result, { enforced: true, pending: [] });
+});

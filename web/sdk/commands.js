@@ -25,7 +25,7 @@ import {
  * @typedef {object} PendingCommand
  * @property {Command} command
  * @property {boolean} isSent
- * @property {boolean} [isUncertain] A transmission may have taken effect, so a rate limit's refusal of another is no result.
+ * @property {number} sendCount Above 1, an earlier transmission may have taken effect, so `rate-limited` is no result.
  * @property {(result: CommandReply | SteadycallError) => void} handleResult
  */
 
@@ -87,6 +87,8 @@ export class CommandSender {
   #send;
   #sequence = 0;
   #isConfirmed = false;
+  /** @type {number | undefined} */
+  #endSequence;
   /** @type {Map<number, PendingCommand>} */
   #pending = new Map();
 
@@ -116,7 +118,7 @@ export class CommandSender {
         else resolve(result);
         this.#sendDueCommands();
       };
-      this.#pending.set(command.sequence, { command, isSent: false, handleResult });
+      this.#pending.set(command.sequence, { command, isSent: false, sendCount: 0, handleResult });
       this.#sendDueCommands();
     });
   }
@@ -134,6 +136,7 @@ export class CommandSender {
       const { command } = entry;
       if (entry.isSent || entries.slice(0, index).some((earlier) => mustFollow(command, earlier.command))) continue;
       entry.isSent = true;
+      entry.sendCount++;
       this.#send({ command });
     }
   }
@@ -144,20 +147,30 @@ export class CommandSender {
     if (!entry) return;
     if (!error)
       return entry.handleResult({ enforced, pending, ...(token && { token }), ...(audience && { audience }) });
-    if (error.code !== 'unavailable' && !(error.code === 'rate-limited' && entry.isUncertain))
+    if (error.code !== 'unavailable' && !(error.code === 'rate-limited' && entry.sendCount > 1))
       return entry.handleResult(new SteadycallError(error.code, error.message));
-    entry.isUncertain = true;
     setTimeout(() => {
       entry.isSent = false;
       this.#sendDueCommands();
     }, COMMAND_RETRY_DELAY_MS);
   }
 
-  /** @param {DisconnectReason} [reason] The sender's own leave confirms an end, since it is the last. */
+  /**
+   * Takes the member's leave, which precedes `close`. It confirms the end that has caused it, since it is the last.
+   * @param {number} [sequence] The leave's `commandSequence`.
+   */
+  handleLeave(sequence) {
+    this.#endSequence = sequence;
+  }
+
+  /** @param {DisconnectReason} [reason] Any end of the room does what a plain end asks for, but may revoke nothing. */
   close(reason) {
     this.#isConfirmed = false;
     const error = new SteadycallError('disconnected', 'the room disconnected before the command had a result');
-    for (const { command, handleResult } of this.#pending.values())
-      handleResult(command.action === 'end' && reason === 'room-ended' ? { enforced: false, pending: [] } : error);
+    for (const { command, handleResult } of this.#pending.values()) {
+      const hasEnded = command.action === 'end' && reason === 'room-ended';
+      const isConfirmed = hasEnded && (!command.revoke || command.sequence === this.#endSequence);
+      handleResult(isConfirmed ? { enforced: false, pending: [] } : error);
+    }
   }
 }

@@ -238,6 +238,7 @@ export class Membership {
     const { version, kind, member, reason = 'requested' } = change;
     if (kind === 'leave') {
       this.signalling.acknowledgeLeave(version);
+      this.commands.handleLeave(change.commandSequence);
       this.#endWithLeave(reason);
     } else {
       this.#committedPublishing = member.publishing;
@@ -277,7 +278,8 @@ export class Membership {
   }
 
   /** @param {ServerError} error */
-  #handleRefusal({ code, message, leaveReason }) {
+  #handleRefusal({ code, message, leaveReason, commandSequence }) {
+    this.commands.handleLeave(commandSequence);
     this.#handler.handleEnd(leaveReason ?? code, new SteadycallError(code, message));
   }
 

@@ -61,7 +61,7 @@ export const BEACON_STREAM_ID = 'beacon';
  */
 /** @typedef {{locked?: boolean, waitingRoom?: boolean, blockedSources?: Publishing, attributes?: Attributes}} StoredRoomState */
 /** @typedef {'requested' | 'timeout' | 'replaced' | 'removed' | 'room-ended' | 'roster-lost' | 'audience'} LeaveReason */
-/** @typedef {{version: number, kind: 'join' | 'update' | 'leave', member: Member, reason?: LeaveReason, room?: StoredRoomState}} RosterChange */
+/** @typedef {{version: number, kind: 'join' | 'update' | 'leave', member: Member, reason?: LeaveReason, commandSequence?: number, room?: StoredRoomState}} RosterChange */
 /** @typedef {'downlink' | 'sender' | 'no-slot' | 'codec' | 'overload'} PauseReason */
 /** @typedef {{memberId: number, source: VideoSource, height: number}} Tile */
 /** @typedef {{memberId: number, source: VideoSource, slot: number, fallbackSlot?: number, paused?: PauseReason}} TileState */
@@ -93,6 +93,7 @@ export const BEACON_STREAM_ID = 'beacon';
  * @property {string} message
  * @property {boolean} [fatal]
  * @property {number} [retryAfterMs]
+ * @property {number} [commandSequence]
  * @property {LeaveReason} [leaveReason]
  * @property {number} [rosterVersion]
  */

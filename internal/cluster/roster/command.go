@@ -23,3 +23,11 @@ func (w *Writer) StageCommand(id CommandID, stage func()) {
 func (s *State) FindCommand(id CommandID) *Change {
 	return s.FindChangeAfter(uint64(id.SenderID), func(change *Change) bool { return change.Command == id })
 }
+
+// GetEndSequence returns the Sequence of the end by which a member has caused its own leave, or 0 for any other change.
+func (c *Change) GetEndSequence() uint32 {
+	if c.Reason == protocol.LeaveRoomEnded && c.Command.SenderID == c.Record.ID {
+		return c.Command.Command.Sequence
+	}
+	return 0
+}

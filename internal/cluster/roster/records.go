@@ -174,7 +174,7 @@ func ToProtocol(changes []Change) []protocol.RosterChange {
 }
 
 func (c *Change) toProtocol() protocol.RosterChange {
-	converted := protocol.RosterChange{Version: c.Version, Kind: c.Kind, Member: c.Record.Member, Reason: c.Reason}
+	converted := protocol.RosterChange{Version: c.Version, Kind: c.Kind, Member: c.Record.Member, Reason: c.Reason, CommandSequence: c.GetEndSequence()}
 	if c.Meeting != nil {
 		converted.Room = c.Meeting.RoomState
 	}

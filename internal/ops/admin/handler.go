@@ -35,7 +35,7 @@ const (
 var statusCodes = map[protocol.ErrorCode]int{
 	protocol.ErrorBadRequest: http.StatusBadRequest, protocol.ErrorNotFound: http.StatusNotFound,
 	protocol.ErrorTooLarge: http.StatusRequestEntityTooLarge, protocol.ErrorRateLimited: http.StatusTooManyRequests,
-	protocol.ErrorNoRecorder: http.StatusConflict,
+	protocol.ErrorNoRecorder: http.StatusConflict, protocol.ErrorTokenExpired: http.StatusUnauthorized, protocol.ErrorInvalidToken: http.StatusUnauthorized,
 }
 
 // NewHandler returns the handler of APIPath, for a core that runs on runner until ctx ends. Its server must use tcp.AttachConn.
@@ -43,7 +43,7 @@ func NewHandler(ctx context.Context, core *gateway.Gateway, runner *eventloop.Ru
 	routes := http.NewServeMux()
 	for name, operation := range operations {
 		routes.HandleFunc(operation.method+" "+APIPath+name, func(writer http.ResponseWriter, request *http.Request) {
-			body, err := operation.run(ctx, request, core, runner)
+			body, err := operation.run(ctx, request, core, runner, keyring)
 			if operation.method == http.MethodPost {
 				logRequest(logger, name, request, body, err)
 			}
@@ -90,7 +90,7 @@ func refuseRequest(writer http.ResponseWriter, request *http.Request) {
 	monitoring.WriteJSON(writer, http.StatusNotFound, protocol.Error{Code: protocol.ErrorNotFound, Message: message})
 }
 
-func (o operation) run(ctx context.Context, request *http.Request, core *gateway.Gateway, runner *eventloop.Runner) (any, *protocol.Error) {
+func (o operation) run(ctx context.Context, request *http.Request, core *gateway.Gateway, runner *eventloop.Runner, keyring *protocol.Keyring) (any, *protocol.Error) {
 	values, refusal := o.parseQuery(request.URL.RawQuery)
 	if refusal != nil {
 		return nil, refusal
@@ -111,7 +111,9 @@ func (o operation) run(ctx context.Context, request *http.Request, core *gateway
 		if connection.HasEnded() || request.Context().Err() != nil {
 			return protocol.NewUnavailableError("the client has closed its connection, so the request was not started")
 		}
-		return nil
+		// A proxy can hide the close. The token's expiry then bounds the delay, also through a pause of this process.
+		_, refusal := monitoring.VerifyBearerToken(keyring, request)
+		return refusal
 	}
 	// The handler of a POST outlasts its client, in order to log the outcome.
 	if o.method != http.MethodPost {
@@ -122,7 +124,9 @@ func (o operation) run(ctx context.Context, request *http.Request, core *gateway
 			done(outcome{err: err})
 			return
 		}
-		o.start(core, values, checkClient, func(body any, err *protocol.Error) { done(outcome{body, err}) })
+		core.RunWithIdempotencyKey(request.Header.Get("Idempotency-Key"), func() {
+			o.start(core, values, checkClient, func(body any, err *protocol.Error) { done(outcome{body, err}) })
+		})
 	})
 	if err != nil {
 		return nil, &protocol.Error{Code: protocol.ErrorUnavailable, Message: err.Error()}

@@ -52,7 +52,7 @@ func forwardTo[Body any](done reply) func(Body, *protocol.Error) {
 
 // operation is one endpoint. start runs on the gateway's loop, with the values of parameters in order.
 // A parameter of the form "a|b" needs exactly one of its names, and has a value for each. One of the form "a?" is optional.
-// checkClient fails once the request's client has disconnected.
+// checkClient fails once the request's client has disconnected, or its token has expired.
 type operation struct {
 	method     string
 	parameters []string

@@ -67,12 +67,7 @@ func NewHandler(role config.Role, source Source, keyring *protocol.Keyring) http
 // RequireAdminToken passes on only the requests whose bearer token is an admin token.
 func RequireAdminToken(keyring *protocol.Keyring, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-		refusal := &protocol.Error{Code: protocol.ErrorInvalidToken, Message: `expected the header "Authorization: Bearer ADMIN_TOKEN"`}
-		var subject string
-		if strings.EqualFold(scheme, "Bearer") {
-			subject, refusal = keyring.VerifyAdminToken(strings.TrimSpace(token), time.Now())
-		}
+		subject, refusal := VerifyBearerToken(keyring, request)
 		if refusal != nil {
 			writer.Header().Set("WWW-Authenticate", "Bearer")
 			WriteJSON(writer, http.StatusUnauthorized, protocol.Error{Code: refusal.Code, Message: refusal.Message})
@@ -80,6 +75,15 @@ func RequireAdminToken(keyring *protocol.Keyring, next http.Handler) http.Handle
 		}
 		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), subjectKey{}, subject)))
 	})
+}
+
+// VerifyBearerToken returns the subject of the admin token of request, or its refusal at the present time.
+func VerifyBearerToken(keyring *protocol.Keyring, request *http.Request) (subject string, refusal *protocol.Error) {
+	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return "", &protocol.Error{Code: protocol.ErrorInvalidToken, Message: `expected the header "Authorization: Bearer ADMIN_TOKEN"`}
+	}
+	return keyring.VerifyAdminToken(strings.TrimSpace(token), time.Now())
 }
 
 type subjectKey struct{}

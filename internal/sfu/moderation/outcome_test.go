@@ -7,6 +7,8 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/gateway"
+	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -114,5 +116,54 @@ func TestConnectionsOfAnIdentityShareTheCommandLimit(t *testing.T) {
 	maxCount := 2*protocol.MaxPendingCommands + uint64(m.Loop.Now().Sub(startTime)/protocol.CommandInterval)
 	if count := m.ReadHeader(room).Version - startVersion; count > maxCount || count < 2*protocol.MaxPendingCommands {
 		t.Fatalf("%d commands have taken effect, expected %d to %d", count, 2*protocol.MaxPendingCommands, maxCount)
+	}
+}
+
+func TestLeaveNamesOnlyItsMembersOwnEnd(t *testing.T) {
+	t.Parallel()
+	// The larger end takes two steps.
+	for _, memberCount := range []int{3, 1100} {
+		c, clients := startAudience(t, memberCount)
+		host, viewer := clients[0], clients[1]
+		sequence := host.SendCommand(command{Action: protocol.ActionEnd, RevokesTokens: true})
+		c.WaitUntil(5*time.Second, "both have left", func() bool { return host.HasLeft && viewer.HasLeft })
+		checkEqual(t, "the sequence in the host's leave", sequence, host.Errors[0].CommandSequence)
+		checkEqual(t, "the sequence in the viewer's leave", 0, viewer.Errors[0].CommandSequence)
+	}
+}
+
+func TestRequestWithAnIdempotencyKeyTakesEffectOnce(t *testing.T) {
+	t.Parallel()
+	m := startMeeting(t, 0, 1)
+	callWithKey := func(gatewayIndex int, key string, start func(*gateway.Gateway, func(*protocol.Error))) {
+		process, isDone := m.Gateways[gatewayIndex], false
+		process.Run(func() {
+			process.Gateway.RunWithIdempotencyKey(key, func() {
+				start(process.Gateway, func(err *protocol.Error) { isDone = true; checkEqual(t, "the error", nil, err) })
+			})
+		})
+		m.WaitUntil(15*time.Second, "the request has an answer", func() bool { return isDone })
+		m.Loop.RunFor(time.Second)
+	}
+	sendData := func(g *gateway.Gateway, done func(*protocol.Error)) { g.SendData(room, "", "", "hello", done) }
+	callWithKey(0, "first", sendData)
+	m.killOwner()
+	callWithKey(1, "first", sendData)
+	callWithKey(1, "second", sendData)
+	checkEqual(t, "the number of deliveries", 2, countTexts(m.host, "hello"))
+
+	identity := m.guests[0].Claims.Identity
+	for _, start := range []func(*gateway.Gateway, func(*protocol.Error)){
+		func(g *gateway.Gateway, done func(*protocol.Error)) {
+			g.RemoveMember(room, identity, controltest.MapPending(done))
+		},
+		func(g *gateway.Gateway, done func(*protocol.Error)) {
+			g.EndRoomAndRevoke(room, controltest.MapPending(done))
+		},
+	} {
+		callWithKey(0, "third", start)
+		guest := m.joinAs(identity)
+		callWithKey(1, "third", start)
+		checkEqual(t, "the leave of a later member", false, guest.HasLeft)
 	}
 }

@@ -99,7 +99,7 @@ func (r *Room) endMeeting(request *wire.AdminRequest, reply func(wire.AdminReply
 	case applied != nil && staged.WasEmptySince(applied.Version):
 		r.enforceEnd(staged.GetVersion(), reply)
 	default:
-		r.stageEnd(request.Command.SenderID, staged.GetMemberCount() > maxAnnouncedEndSize, reply)
+		r.stageEnd(request.Command, staged.GetMemberCount() > maxAnnouncedEndSize, reply)
 	}
 }
 
@@ -109,9 +109,9 @@ func (r *Room) enforceEnd(version uint64, reply func(wire.AdminReply)) {
 }
 
 // stageEnd stages the leaves of all members, in steps that each hold the loop briefly. It includes those who join
-// meanwhile. The member with lastID is the last, so that its client can take its own leave for the commit of all.
-func (r *Room) stageEnd(lastID protocol.MemberID, isUnannounced bool, reply func(wire.AdminReply)) {
-	staged := r.writer.Staged
+// meanwhile. The sender of command is the last, so that its client can take its own leave for the commit of all.
+func (r *Room) stageEnd(command roster.CommandID, isUnannounced bool, reply func(wire.AdminReply)) {
+	staged, lastID := r.writer.Staged, command.SenderID
 	records := slices.DeleteFunc(staged.ListRecords(), func(record *roster.Record) bool { return record.ID == lastID })
 	if last := staged.GetMember(lastID); last != nil {
 		records = append(records, last)
@@ -128,7 +128,7 @@ func (r *Room) stageEnd(lastID protocol.MemberID, isUnannounced bool, reply func
 	}
 	r.loop.RunAfter(endStepInterval, func() {
 		if !r.isClosed {
-			r.stageEnd(lastID, isUnannounced, reply)
+			r.writer.StageCommand(command, func() { r.stageEnd(command, isUnannounced, reply) })
 		}
 	})
 }
@@ -152,26 +152,17 @@ func (r *Room) removeIdentity(request *wire.AdminRequest, reply func(wire.AdminR
 	r.enforceRestriction(newRestriction(request, staged.GetVersion()), reply)
 }
 
-// muteIdentity mutes the identity's member, who may have joined again meanwhile, unless request has taken effect.
+// muteIdentity mutes the identity's member, who may have joined again meanwhile.
 func (r *Room) muteIdentity(request *wire.AdminRequest, reply func(wire.AdminReply)) {
 	staged := r.writer.Staged
-	// An earlier delivery of request, or a concurrent request, has staged such a change.
-	// Either commits while request is in progress.
-	applied := staged.FindChangeAfter(request.RosterVersion, func(change *roster.Change) bool {
-		record := &change.Record
-		return record.Identity == request.Identity &&
-			record.ApplyMute(request.Sources, change.Version).MuteVersions == record.MuteVersions
-	})
-	switch present := staged.GetMember(staged.FindIdentity(request.Identity)); {
-	case applied != nil:
-		r.enforceRestriction(newRestriction(request, applied.Version, applied.Record.ID), reply)
-	case present != nil && r.wasTargetPresent(request):
-		// A source that is off gets a version too, since a request to turn it on may be in flight.
-		r.writer.StageUpdate(present.ApplyMute(request.Sources, staged.GetVersion()+1))
-		r.enforceRestriction(newRestriction(request, staged.GetVersion(), present.ID), reply)
-	default:
+	present := staged.GetMember(staged.FindIdentity(request.Identity))
+	if present == nil || !r.wasTargetPresent(request) {
 		r.enforceAbsence(request, reply)
+		return
 	}
+	// A source that is off gets a version too, since a request to turn it on may be in flight.
+	r.writer.StageUpdate(present.ApplyMute(request.Sources, staged.GetVersion()+1))
+	r.enforceRestriction(newRestriction(request, staged.GetVersion(), present.ID), reply)
 }
 
 // newRestriction returns the restriction at version of the identity of request, whose present members have memberIDs.

@@ -37,6 +37,8 @@ func (r *Room) runCommand(request wire.AdminRequest, reply func(wire.AdminReply)
 	switch {
 	case request.Action == wire.AdminRunCommand:
 		r.runStateCommand(&request, first, reply)
+	case request.Action == wire.AdminMute && first != nil:
+		r.enforceRestriction(newRestriction(&request, first.Version, first.Record.ID), reply)
 	case request.Action == wire.AdminRemove && first != nil:
 		r.enforceRestriction(newRestriction(&request, first.Version), reply)
 	case request.Action == wire.AdminMuteAll:

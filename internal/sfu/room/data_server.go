@@ -16,6 +16,10 @@ const serverDataBurstUnits = wire.BurstUnits
 func (r *Room) sendServerData(request *wire.AdminRequest, reply func(wire.AdminReply)) {
 	log := r.data.log
 	isAppended, isKnown := log.FindServerMessage(request.Data.RequestID, request.DataIndex)
+	if request.HasIdempotencyKey && !isAppended {
+		// A key counts only while the log retains its message.
+		isAppended, _ = log.FindServerMessage(request.Data.RequestID, 0)
+	}
 	if !isKnown {
 		// The gateway's request times out, unless the payloads arrive first.
 		r.loop.RunAfter(sequenceRetryDelay, func() {
