@@ -58,6 +58,13 @@ func servePost(requestContext context.Context, t *testing.T, c *controltest.Clus
 
 // recordPost is servePost with a recorder for the reply.
 func recordPost(requestContext context.Context, t *testing.T, c *controltest.Cluster, connection *tcp.Conn, target string, recorder http.ResponseWriter) string {
+	return recordPostWithExpiry(requestContext, t, c, connection, target, recorder, time.Now().Add(time.Hour))
+}
+
+// recordPostWithExpiry is recordPost with the expiry of the admin token.
+func recordPostWithExpiry(
+	requestContext context.Context, t *testing.T, c *controltest.Cluster, connection *tcp.Conn, target string, recorder http.ResponseWriter, expiry time.Time,
+) string {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -74,7 +81,7 @@ func recordPost(requestContext context.Context, t *testing.T, c *controltest.Clu
 	})
 	var log strings.Builder
 	request := httptest.NewRequestWithContext(tcp.AttachConn(requestContext, connection), http.MethodPost, APIPath+target, nil)
-	request.Header.Set("Authorization", "Bearer "+c.Keyring.SignAdminToken("application", time.Now().Add(time.Hour)))
+	request.Header.Set("Authorization", "Bearer "+c.Keyring.SignAdminToken("application", expiry))
 	NewHandler(ctx, c.Gateways[0].Gateway, runner, c.Keyring, slog.New(slog.NewTextHandler(&log, nil))).ServeHTTP(recorder, request)
 	return log.String()
 }
@@ -113,6 +120,19 @@ func TestPostDoesNotStartWithACancelledContextOnAnOpenSocket(t *testing.T) {
 	cancel()
 	if log := servePost(requestContext, t, c, connection, "end?room=standup"); len(c.ReadRoster("standup").Members) != 1 {
 		t.Fatalf("the room has ended with the log %q, expected no effect", log)
+	}
+}
+
+func TestPostDoesNotStartAfterItsTokensExpiry(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	c.StartRoom("standup", 1)
+	connection, _ := openConnection(t)
+	expiry, recorder := time.Now().Add(1100*time.Millisecond), httptest.NewRecorder()
+	// The gateway stalls after the handler has accepted the token.
+	c.Loop.RunAfter(0, func() { time.Sleep(time.Until(expiry.Add(10 * time.Millisecond))) })
+	log := recordPostWithExpiry(t.Context(), t, c, connection, "end?room=standup", recorder, expiry)
+	if recorder.Code != http.StatusUnauthorized || len(c.ReadRoster("standup").Members) != 1 {
+		t.Fatalf("the status is %d with the log %q, expected 401 and no effect", recorder.Code, log)
 	}
 }
 
