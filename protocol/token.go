@@ -89,6 +89,8 @@ type ResumeClaims struct {
 	Rights    Rights `json:"rights"`
 	// Generation is that of the Joined which carried the token. It is empty in a token of an earlier release.
 	Generation string `json:"generation,omitempty"`
+	// History identifies the history of the room that the client has been sent. It is 0 until a loss of the store.
+	History uint32 `json:"history,omitempty"`
 	// Attempt is that of the connection whose confirmed Joined has carried the token.
 	Attempt uint32 `json:"attempt,omitempty"`
 	// Section is the index of the member's section, in a room that spans nodes.

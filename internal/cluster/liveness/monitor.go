@@ -42,7 +42,6 @@ type Monitor struct {
 	stalledTime  time.Duration
 	maxRoundTrip time.Duration
 	stallHistory
-	contact contactHistory
 	// exits is by address, and exitIncarnation is set by AnnounceExit.
 	exits           map[string]announcedExit
 	exitIncarnation uint64
@@ -130,9 +129,6 @@ func (m *Monitor) HandleReply(address string, reply *wire.HeartbeatReply) {
 	}
 	peer.recordDelay()
 	peer.measureRoundTrip(reply)
-	if peer.IsClosed && peer.Incarnation == reply.Incarnation {
-		m.contact.interruptionTime = m.loop.Now()
-	}
 	peer.Incarnation, peer.Load, peer.AnsweredTime, peer.IsClosed = reply.Incarnation, reply.Load, reply.SendTime, false
 	peer.removeAnswered(reply.SendTime)
 }
@@ -167,7 +163,6 @@ func (m *Monitor) HandleDisconnect(address string) {
 	m.finishProbes(func(probe *witnessProbe) bool { return probe.request.Address == address }, wire.VerdictClosed)
 	if peer := m.peers.Get(address); peer != nil && !peer.IsClosed {
 		peer.IsClosed, peer.closeTime = true, m.loop.Now()
-		m.contact.recordPeer(m.loop.Now(), peer)
 		peer.SendHeartbeat()
 	}
 }
@@ -177,13 +172,11 @@ func (m *Monitor) runTick() {
 	lateness := now.Sub(m.nextTick)
 	m.stalledTime += lateness
 	m.recordLateness(lateness)
-	m.contact.recordDelay(now, lateness)
 	// On a grid, the heartbeats of a node's peers arrive together and share a wake-up.
 	m.nextTick = now.Add(TickInterval / 2).RoundUp(TickInterval)
 	m.timer.SetAt(m.nextTick)
 	m.Responder.setTickTime(m.nextTick)
 	for _, peer := range m.peers.ListValues() {
-		m.contact.recordPeer(now, peer)
 		interval := peer.Interval
 		if peer.GetDelay() > backoffDelay {
 			interval = max(interval, backoffInterval)

@@ -33,15 +33,11 @@ type MessagePosition struct {
 	// StartOffset and EndOffset delimit the stored entries. An entry's offset is the total size of all before it.
 	StartOffset uint64 `json:"start,omitzero"`
 	EndOffset   uint64 `json:"end,omitzero"`
-	// UnverifiedVersion is the roster version at which the room has continued from a backup or a standby's Copy, or 0.
-	// Messages after that state are lost, and only the members up to this version can tell whether there were any.
+	// UnverifiedVersion, unless it is 0, is a roster version after which messages may be lost. The data log clears it
+	// when it stores the gap.
 	UnverifiedVersion uint64 `json:"unverified,omitzero"`
-	// HasServerMessages means that the server API has sent the room a message. No member can vouch for that sender.
-	HasServerMessages bool `json:"server,omitzero"`
-	// GenerationHash identifies the generation of the latest write, and ForkIndex is the LastIndex at its start, or at
-	// least 1. Both are 0 until the store's first loss.
+	// GenerationHash is only in a header of an earlier release. See Header.GetGeneration.
 	GenerationHash uint32 `json:"generation,omitzero"`
-	ForkIndex      uint64 `json:"fork,omitzero"`
 }
 
 // MayHaveMessages reports whether the room may ever have delivered a message.

@@ -61,6 +61,7 @@ type Header struct {
 	// LostVersions is the latest range that the room has skipped, because a history that the store lacks may have used it.
 	LostVersions VersionRange    `json:"lostVersions,omitzero"`
 	Messages     MessagePosition `json:"messages,omitzero"`
+	History      History         `json:"history,omitzero"`
 	// Exposure has the dropped grants that may still serve members, and the leaves that some replica may lack.
 	Exposure Exposure `json:"exposure,omitzero"`
 	// DroppedHolders has at most one element for each address. The slice is immutable.

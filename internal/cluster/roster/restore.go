@@ -112,7 +112,6 @@ func replaceRoom(loop *eventloop.Loop, target store.Store, stored Header, source
 	room := w.header.Room
 	if !w.header.IsStored() {
 		w.header.LastEpoch = max(w.header.LastEpoch+epochJump, stored.LastEpoch)
-		w.header.markMessagesUnverified()
 		w.header.encode()
 	}
 	// The first write compares stored, and so fails if the keys have changed since it was read.

@@ -30,7 +30,7 @@ func waitForMemberCount(c *cluster, observer *client, count int) {
 	c.Loop.RunFor(time.Second)
 }
 
-func TestAbsentSenderWhoseMessagesSurviveCausesNoGap(t *testing.T) {
+func TestLossOfTheOwnerAndTheStoreCausesOneGapBesideAnAbsentSender(t *testing.T) {
 	for name, applyFault := range map[string]func(c *cluster, sender *client){
 		"it has closed its connection": func(c *cluster, sender *client) {
 			closeConnection(c, sender)
@@ -82,7 +82,7 @@ func TestAbsentSenderWhoseMessagesSurviveCausesNoGap(t *testing.T) {
 				waitForMemberCount(c, receiver, 1)
 				expected = append(expected, sendNumberedData(c, receiver, "later ", 1, time.Second)...)
 				checkDataTexts(t, expected, receiver)
-				checkDataGapCount(t, 0, receiver)
+				checkDataGapCount(t, 1, receiver)
 			})
 		}
 	}
@@ -114,7 +114,7 @@ func TestLostMessageOfASenderThatHasReturnedIsReported(t *testing.T) {
 	checkDataGapCount(t, 0, newcomer)
 }
 
-func TestMessagesOfAReturningSenderWaitUntilTheStandbysKnowOfItsResume(t *testing.T) {
+func TestMessagesOfAReturningSenderDoNotWaitForAHungStandby(t *testing.T) {
 	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 5})
 	clients := c.StartRoom(room, 2)
@@ -124,23 +124,22 @@ func TestMessagesOfAReturningSenderWaitUntilTheStandbysKnowOfItsResume(t *testin
 	sender.IsOffline = false
 	c.WaitUntil(300*time.Millisecond, "the sender has resumed", sender.IsConfirmed)
 	expected := sendNumberedData(c, sender, "", 3, 20*time.Millisecond)
-	checkDataTexts(t, nil, sender, receiver)
-	// The leave must not overtake the messages, which continue once the standby has failed.
+	c.Loop.RunFor(20 * time.Millisecond)
+	checkDataTexts(t, expected, sender, receiver)
 	sender.Leave()
 	c.WaitUntil(time.Second, "the sender has left", func() bool { return len(receiver.Members) == 1 })
 	checkDataTexts(t, expected, receiver)
 }
 
-func TestRestoreOfABackupCausesAGapOnlyWhereAMessageCanBeMissing(t *testing.T) {
+func TestRestoreOfABackupCausesOneGap(t *testing.T) {
 	for name, test := range map[string]struct {
 		missedCountBefore, missedCountAfter int
 		isSenderAbsent                      bool
-		expectedGapCount                    int
 	}{
 		"every member has every message":     {},
-		"a message precedes the backup":      {missedCountBefore: 1, expectedGapCount: 1},
-		"a message follows the backup":       {missedCountAfter: 1, expectedGapCount: 1},
-		"the sender of a later one vanishes": {missedCountAfter: 1, isSenderAbsent: true, expectedGapCount: 1},
+		"a message precedes the backup":      {missedCountBefore: 1},
+		"a message follows the backup":       {missedCountAfter: 1},
+		"the sender of a later one vanishes": {missedCountAfter: 1, isSenderAbsent: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -164,15 +163,15 @@ func TestRestoreOfABackupCausesAGapOnlyWhereAMessageCanBeMissing(t *testing.T) {
 			killRoomOwner(c)
 			expected = append(expected, sendNumberedData(c, receiver, "later ", 1, 3*time.Second)...)
 			checkDataTexts(t, expected, receiver)
-			checkDataGapCount(t, test.expectedGapCount, receiver)
+			checkDataGapCount(t, 1, receiver)
 			if test.missedCountAfter == 0 {
-				checkDataGapCount(t, 0, sender)
+				checkDataGapCount(t, 1, sender)
 			}
 		})
 	}
 }
 
-func TestSenderThatIsRemovedDuringTheLoadOfTheLogCausesNoGap(t *testing.T) {
+func TestMessagesOfASenderThatIsRemovedDuringTheLoadOfTheLogSurvive(t *testing.T) {
 	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 2)
@@ -191,7 +190,7 @@ func TestSenderThatIsRemovedDuringTheLoadOfTheLogCausesNoGap(t *testing.T) {
 	})
 	waitForMemberCount(c, receiver, 1)
 	checkDataTexts(t, expected, receiver)
-	checkDataGapCount(t, 0, receiver)
+	checkDataGapCount(t, 1, receiver)
 }
 
 // The surviving standby has seen the sender detach, and misses its return.

@@ -41,6 +41,8 @@ func TestNewMessagesDoNotWaitForTheByteBudgetToStoreALostLog(t *testing.T) {
 }
 
 func TestChangeOfOwnerDuringALossOfTheStoreLosesNoMessage(t *testing.T) {
+	// Every holder outlasts these until its report.
+	provenFaults := []string{"owner drains", "owner hangs", "owner is cut off"}
 	for faultName, applyFault := range map[string]func(c *cluster, owner, standby *process){
 		"owner restarts": func(_ *cluster, owner, _ *process) { owner.Restart() },
 		"owner and first standby restart": func(_ *cluster, owner, standby *process) {
@@ -99,7 +101,12 @@ func TestChangeOfOwnerDuringALossOfTheStoreLosesNoMessage(t *testing.T) {
 				clients[0].IsOffline, clients[2].IsOffline = false, false
 				expected = append(expected, sendNumberedData(c, clients[0], "later ", 1, 5*time.Second)...)
 				checkDataTexts(t, expected, clients...)
-				checkDataGapCount(t, 0, clients...)
+				expectedCount := 1
+				if slices.Contains(provenFaults, faultName) {
+					expectedCount = 0
+				}
+				checkDataGapCount(t, expectedCount, clients...)
+				checkResetCount(t, expectedCount, clients...)
 			})
 		}
 	}
@@ -112,7 +119,7 @@ func TestLargeMessagesSurviveALossOfTheStoreWithTheOwner(t *testing.T) {
 	clients[2].IsOffline = false
 	c.Loop.RunFor(5 * time.Second)
 	checkDataTexts(t, expected, clients...)
-	checkDataGapCount(t, 0, clients...)
+	checkDataGapCount(t, 1, clients...)
 }
 
 func loseStoreWithOwner(c *cluster) {
@@ -205,7 +212,7 @@ func TestMemberThatFollowedADestroyedOwnerGetsTheLaterMessages(t *testing.T) {
 	checkDataGapCount(t, 1, stayer)
 }
 
-func TestMemberThatVanishesAfterShowingItsPositionCausesNoGap(t *testing.T) {
+func TestMemberThatVanishesAfterALossCausesNoSecondGap(t *testing.T) {
 	for messageCount := range 2 {
 		t.Run(fmt.Sprint(messageCount, " messages"), func(t *testing.T) {
 			t.Parallel()
@@ -219,7 +226,7 @@ func TestMemberThatVanishesAfterShowingItsPositionCausesNoGap(t *testing.T) {
 			c.WaitUntil(time.Minute, "the sender has timed out", func() bool { return len(clients[1].Members) == 1 })
 			c.Loop.RunFor(time.Second)
 			checkDataTexts(t, expected, clients[1])
-			checkDataGapCount(t, 0, clients[1])
+			checkDataGapCount(t, 1, clients[1])
 		})
 	}
 }

@@ -38,10 +38,9 @@ func sendServerData(t *testing.T, c *cluster, receiver *client, text string) {
 func TestLostMessageOfTheServerAPIIsReported(t *testing.T) {
 	for name, test := range map[string]struct {
 		hasBackup, isOwnerCutOff bool
-		expectedGapCount         int
 	}{
-		"it follows the backup":     {hasBackup: true, expectedGapCount: 1},
-		"it has reached no standby": {isOwnerCutOff: true, expectedGapCount: 1},
+		"it follows the backup":     {hasBackup: true},
+		"it has reached no standby": {isOwnerCutOff: true},
 		"the standbys have it":      {},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -74,11 +73,11 @@ func TestLostMessageOfTheServerAPIIsReported(t *testing.T) {
 			}
 			receiver.IsOffline = false
 			c.Loop.RunFor(40 * time.Second)
-			if test.expectedGapCount == 0 {
+			if !test.hasBackup && !test.isOwnerCutOff {
 				expected = append(expected, "second")
 			}
 			checkDataTexts(t, expected, receiver)
-			checkDataGapCount(t, test.expectedGapCount, receiver)
+			checkDataGapCount(t, 1, receiver)
 		})
 	}
 }

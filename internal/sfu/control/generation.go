@@ -83,9 +83,10 @@ func (n generationReporter) HandleOpen(hasMissed bool) {
 		n.registerSelf()
 	}
 	for r := range n.rooms.IterateValues() {
-		r.roster.HandleNewGeneration()
+		if writer := r.roster.GetWriter(); writer != nil {
+			r.continueHistory(writer.GetHeader())
+		}
 	}
-	n.verifyHeaders(n.listOwnedRooms())
 }
 
 func (n *Node) listOwnedRooms() (names []string) {
@@ -95,23 +96,17 @@ func (n *Node) listOwnedRooms() (names []string) {
 	return names
 }
 
-// verifyHeaders fences each owner of rooms whose report has not prevailed. It spares the others a write.
-func (n *Node) verifyHeaders(rooms []string) {
-	if len(rooms) == 0 {
-		return
-	}
-	roster.ReadHeaders(n.store, rooms[:min(len(rooms), roster.MaxHeaderReadCount)], func(headers []roster.Header, err error) {
-		if err != nil {
-			n.loop.RunAfter(roster.RetryInterval, func() { n.verifyHeaders(rooms) })
-			return
+// continueHistory brings the room into the open generation. header is the last one from before it.
+func (r *ownedRoom) continueHistory(header roster.Header) {
+	n, writer := r.node, r.roster.GetWriter()
+	n.store.ContinueHistory(header, func(history roster.History, err error) {
+		switch {
+		case r.isClosed:
+		case err != nil:
+			n.loop.RunAfter(roster.RetryInterval, func() { r.continueHistory(header) })
+		case history.Generation != writer.GetStagedHistory().Generation:
+			r.roster.ContinueHistory(history)
 		}
-		for _, stored := range headers {
-			r := n.rooms.Get(stored.Room)
-			if r != nil && r.roster.GetWriter() != nil && r.roster.GetWriter().GetHeader().Encoded != stored.Encoded {
-				r.roster.GetWriter().StageHeader()
-			}
-		}
-		n.verifyHeaders(rooms[len(headers):])
 	})
 }
 

@@ -129,6 +129,8 @@ func (r *ownedRoom) installWriter(previous roster.Header, writer *roster.Writer)
 	r.announceClaim(previous.Owner)
 	r.roster.LoadRoster()
 	r.sections.RunTick()
+	// A generation may have opened during the claim.
+	r.continueHistory(previous)
 }
 
 // reserveGrowth keeps capacity for a new room to reach expectedCount.

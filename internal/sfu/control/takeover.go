@@ -32,9 +32,6 @@ func (s *standbyRoom) promote(isPlanned bool) {
 	// The retention continues from the latest replication. Time without an owner does not count.
 	status.Data.Clock += min(now.Sub(status.ReceiveTime), roomTickInterval)
 	r.roster.Inherit(status.RosterVersion, status.Data)
-	// The latest message may have waited in a buffer until the end of an interruption.
-	contactTime, previousOwner := status.ReceiveTime.Add(-roomTickInterval), s.owner.Address
-	r.roster.SetContactCheck(func() bool { return n.monitor.HasLostContact(contactTime, previousOwner) })
 	r.expectedCount = status.ReservedCount
 	r.roster.SetMutes(status.Mutes)
 	if status.HintLifetime > 0 {
@@ -116,12 +113,18 @@ func (r *ownedRoom) claimHeader() {
 		case !header.HasHolder(grant):
 			r.handleOwnDrop(header.Owner)
 		default:
-			roster.Claim(n.loop, n.store, header, grant, func(writer *roster.Writer, err error) {
-				if err != nil {
+			n.store.ContinueHistory(header, func(history roster.History, err error) {
+				if header.SetHistory(history); err != nil {
 					retry(err)
 				} else if !r.isClosed {
-					writer.HandleHolderAck(inherited.Owner, inherited.Version)
-					r.roster.ReconcileMembers(writer, func() { r.installWriter(header, writer) })
+					roster.Claim(n.loop, n.store, header, grant, func(writer *roster.Writer, err error) {
+						if err != nil {
+							retry(err)
+						} else if !r.isClosed {
+							writer.HandleHolderAck(inherited.Owner, inherited.Version)
+							r.roster.ReconcileMembers(writer, func() { r.installWriter(header, writer) })
+						}
+					})
 				}
 			})
 		}

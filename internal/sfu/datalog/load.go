@@ -37,7 +37,7 @@ type loader struct {
 func Open(header roster.Header, status wire.DataStatus, mirror *Mirror) *Log {
 	return &Log{
 		room: header.Room, creationTime: header.CreationTime, owner: header.Owner, position: header.Messages,
-		generationHash: header.Messages.GenerationHash, forkIndex: header.Messages.ForkIndex,
+		generationHash: header.GetGeneration(), unverifiedVersion: header.Messages.UnverifiedVersion,
 		pendingSequences: map[protocol.MemberID]uint32{},
 		loader: &loader{
 			nextOffset: header.Messages.StartOffset, lastMemberID: protocol.MemberID(header.Version), clock: status.Clock,
@@ -155,25 +155,13 @@ func (l *Log) finishLoad(now eventloop.Time) {
 	l.setClock(now, l.loader.clock)
 	// An epoch can repeat in a later generation, so the counter starts at a different value in each.
 	l.nextIndex = max(uint64(l.owner.Epoch)<<epochShift+uint64(l.generationHash), l.committedIndex, l.position.LastIndex) + 1
-	switch position := l.position; {
-	case position.IsTracked && l.committedIndex == position.LastIndex:
-	case position.IsTracked && l.committedIndex < position.LastIndex && position.UnverifiedVersion != 0:
-		// The header is from a backup, or from a standby that lacked the last entries. A member that has received
-		// LastIndex misses none of those, and the senders' positions tell whether later ones existed.
-		l.loadLoss(position.LastIndex)
-	default:
-		// The header is from an earlier release or contradicts the keys, so later messages may have existed too.
-		l.loadLoss(l.nextIndex)
+	// The header may be from an earlier release, follow a fork of the room's history, or contradict the keys.
+	if !l.position.IsTracked || l.unverifiedVersion != 0 || l.committedIndex != l.position.LastIndex {
+		loss := newLossRecord(l.nextIndex, l.loader.lastMemberID)
+		loss.commitTime, l.lossIndex = l.loader.clock, l.nextIndex
+		l.loadRecord(loss)
 		l.nextIndex++
-		l.MarkVerified()
 	}
 	l.loader = nil
 	l.expireBySize(now)
-}
-
-// loadLoss adds a gap up to index for the members at the claim.
-func (l *Log) loadLoss(index uint64) {
-	loss := newLossRecord(index, l.loader.lastMemberID)
-	loss.commitTime = l.loader.clock
-	l.loadRecord(loss)
 }

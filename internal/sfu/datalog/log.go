@@ -93,12 +93,10 @@ type Log struct {
 	retention                                   retention
 	inFlight                                    *write
 	isDiscarded                                 bool
-	// isVerified means that the write that reaches verifiedIndex clears the position's UnverifiedVersion.
-	isVerified    bool
-	verifiedIndex uint64
-	// generationHash and forkIndex are for the position of the next write.
+	// unverifiedVersion is that of the position until a write reaches lossIndex.
+	unverifiedVersion, lossIndex uint64
+	// generationHash is that of the header at the claim.
 	generationHash uint32
-	forkIndex      uint64
 }
 
 // IsLoaded reports whether the log has every stored entry. Until then it accepts and returns no message.

@@ -29,8 +29,6 @@ type fixture struct {
 	header   roster.Header
 	log      *Log
 	mirror   *Mirror
-	// generationID is empty until the store has been lost.
-	generationID string
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -46,9 +44,7 @@ func (f *fixture) read(operations ...store.Operation) []store.Entry {
 
 func (f *fixture) claim(status wire.DataStatus) {
 	f.header.Owner = roster.Grant{Address: "owner", Epoch: f.header.Owner.Epoch + 1}
-	if f.log = Open(f.header, status, f.mirror); f.generationID != "" {
-		f.log.SetGeneration(f.generationID)
-	}
+	f.log = Open(f.header, status, f.mirror)
 	for page := f.read(store.Operation{Key: roster.GetMessageSummaryKey(room)}); !f.log.IsLoaded(); page = nil {
 		f.loadPage(append(page, f.read(f.log.GetNextRead())...))
 	}

@@ -70,15 +70,16 @@ func TestEpochThatRepeatsInALaterGenerationRepeatsNoIndex(t *testing.T) {
 	header, image, commonIndex := f.header, memstore.New(), f.log.GetCommittedIndex()
 	image.Restore(f.database)
 	var indexes []uint64
-	for _, f.generationID = range []string{"first", "second", "third"} {
+	for _, generation := range []uint32{300, 100, 200} {
 		f.header, f.mirror = header, &Mirror{}
+		f.header.SetHistory(header.NewHistory(generation))
 		f.database.Restore(image)
 		f.claim(wire.DataStatus{})
-		f.send(1, f.generationID)
+		f.send(1, "later")
 		f.flush()
 		for _, lostIndex := range indexes {
-			if f.log.IsKnownIndex(lostIndex) || f.log.FindCommonIndex(lostIndex) != commonIndex {
-				t.Fatalf("generation %q knows index %d, or does not continue from %d", f.generationID, lostIndex, commonIndex)
+			if f.log.IsKnownIndex(lostIndex) || f.header.History.StartIndex != commonIndex {
+				t.Fatalf("generation %d knows index %d, or does not continue from %d", generation, lostIndex, commonIndex)
 			}
 		}
 		indexes = append(indexes, f.log.GetCommittedIndex())

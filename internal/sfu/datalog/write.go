@@ -38,21 +38,12 @@ type write struct {
 
 // NeedsWrite reports whether the log has work for a transaction of its own.
 func (l *Log) NeedsWrite(now eventloop.Time) bool {
-	return l.IsLoaded() && l.inFlight == nil && (l.storedIndex < l.GetLastIndex() || l.hasDueMaintenance(now))
-}
-
-// hasDueMaintenance reports whether a write without an entry is due.
-func (l *Log) hasDueMaintenance(now eventloop.Time) bool {
-	return l.isPruneDue(now, maxPruneDelay) || l.position.UnverifiedVersion != 0 && l.isVerifiedAt(l.storedIndex)
-}
-
-func (l *Log) isVerifiedAt(storedIndex uint64) bool {
-	return l.isVerified && storedIndex >= l.verifiedIndex
+	return l.IsLoaded() && l.inFlight == nil && (l.storedIndex < l.GetLastIndex() || l.isPruneDue(now, maxPruneDelay))
 }
 
 // CanWrite reports whether BuildWrite would make progress with maxBytes.
 func (l *Log) CanWrite(now eventloop.Time, maxBytes int) bool {
-	return l.NeedsWrite(now) && (maxBytes > 0 || l.hasDueMaintenance(now))
+	return l.NeedsWrite(now) && (maxBytes > 0 || l.isPruneDue(now, maxPruneDelay))
 }
 
 // GetUnstoredBytes returns the size of the messages that wait for a write.
@@ -89,9 +80,7 @@ func (l *Log) BuildWrite(now eventloop.Time, maxBytes int, isMember func(protoco
 		next.position.EndOffset += uint64(len(put.Value))
 		operations, next.entryValue = append(operations, put), put.Value
 	}
-	next.position.GenerationHash, next.position.ForkIndex = l.generationHash, l.forkIndex
-	next.position.HasServerMessages = next.position.HasServerMessages || l.GetAcceptedSequence(0) > 0
-	if l.isVerifiedAt(next.lastIndex) {
+	if next.position.UnverifiedVersion = l.unverifiedVersion; next.lastIndex >= l.lossIndex {
 		next.position.UnverifiedVersion = 0
 	}
 	if len(operations) == 0 && next.position == l.position {

@@ -55,6 +55,17 @@ func (l *lookup) readHeader() {
 		case owner.Address != "" && owner.Epoch > l.request.LostEpoch:
 			l.finish(wire.Location{Owner: owner})
 		default:
+			l.continueHistory()
+		}
+	})
+}
+
+// continueHistory prepares the header for a claim in the open generation.
+func (l *lookup) continueHistory() {
+	l.Store.ContinueHistory(l.header, func(history roster.History, err error) {
+		if l.header.SetHistory(history); err != nil {
+			l.finish(wire.Location{})
+		} else if !l.finishIfHeld() {
 			l.queryHolders()
 		}
 	})

@@ -56,6 +56,7 @@ type Store interface {
 	store.Store
 	RaiseFloor(floor roster.Floor)
 	CheckEvidence(header roster.Header, id protocol.MemberID, tokenGeneration string) (mustWait bool)
+	ContinueHistory(header roster.Header, done func(roster.History, error))
 	// WasRecentlyLate reports whether a partition may just have healed.
 	WasRecentlyLate() bool
 }

@@ -118,3 +118,7 @@ func TestMissingRoomIsAbsentOnlyIfTheStoreCannotHaveLostIt(t *testing.T) {
 		}
 	}
 }
+
+func (n *testNode) ContinueHistory(header roster.Header, done func(roster.History, error)) {
+	done(header.History, nil)
+}

@@ -42,7 +42,7 @@ func (r *Room) handleAttach(a *attachment) {
 		if r.findLeave(request) == nil {
 			r.writer.StageHeader()
 		}
-		r.writer.RunAfterCommit(func() { a.refuseFormerMember(r.newLeftError(request)) })
+		r.writer.RunAfterCommit(a.refuseFormerMember)
 		return
 	}
 	id := r.writer.Staged.FindRequest(request.Identity, request.RequestID)
@@ -127,8 +127,8 @@ func (m *Member) bindAttachment(a *attachment) {
 	}
 	m.startData()
 	if request.Member.ID == 0 {
+		a.historyID = r.writer.GetStagedHistory().GetID()
 		m.sendSnapshot()
-		m.clearMaxRosterVersion()
 	} else if !m.sendSnapshotIfBehind() {
 		a.sendJoined(m.newJoined(), nil)
 		m.sendMissingChanges()
@@ -150,7 +150,7 @@ func (m *Member) newJoined() protocol.Joined {
 
 // sendJoined sends joined, with snapshot as its members unless that is nil.
 func (a *attachment) sendJoined(joined protocol.Joined, snapshot *wire.Snapshot) {
-	state, attached := &a.member.state, wire.Attached{Joined: joined, Snapshot: snapshot}
+	state, attached := &a.member.state, wire.Attached{Joined: joined, Snapshot: snapshot, HistoryID: a.historyID}
 	attached.Section, attached.WasHost = state.Record.Section, state.Record.DemotedRights.IsHost
 	if snapshot != nil && state.Record.IsAudience {
 		attached.OwnEntry = new(state.Record.Member)

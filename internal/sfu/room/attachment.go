@@ -16,6 +16,8 @@ type attachment struct {
 	member *Member
 	// rosterVersion is the latest change that the client has been sent.
 	rosterVersion uint64
+	// historyID is the roster.History to which that version belongs.
+	historyID uint32
 	// nextSyncSnapshotTime is the earliest at which handleSync sends another snapshot.
 	nextSyncSnapshotTime eventloop.Time
 	// sentRights are those of the latest Joined that was not a confirmation.
@@ -64,7 +66,7 @@ func (r *Room) Broadcast(message protocol.ServerMessage) {
 
 // AddConnection opens the connection of a join or resume on link, which must not be broken.
 func (r *Room) AddConnection(link *gatewaylink.Link, request *wire.Attach) {
-	a := &attachment{room: r}
+	a := &attachment{room: r, historyID: request.HistoryID}
 	a.Connection = link.AddConnection(request, a)
 	r.attachments[a] = struct{}{}
 	r.handleAttach(a)

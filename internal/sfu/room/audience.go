@@ -67,7 +67,6 @@ func (m *Member) handleSync(request *protocol.Sync) {
 	case now >= a.nextSyncSnapshotTime:
 		a.nextSyncSnapshotTime = now.Add(syncSnapshotInterval)
 		m.sendSnapshot()
-		m.clearMaxRosterVersion()
 	}
 }
 

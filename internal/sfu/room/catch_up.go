@@ -1,7 +1,6 @@
 package room
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
@@ -58,10 +57,10 @@ func (r *Room) encodeChanges(changes []roster.Change) []byte {
 // sendSnapshot sends a Joined with the loaded roster.
 func (m *Member) sendSnapshot() {
 	r, a, joined := m.room, m.attachment, m.newJoined()
-	if joined.IsReset = m.hasOtherHistory(a.rosterVersion); joined.IsReset {
-		joined.CommonMemberID = r.findCommonMemberID()
+	if joined.IsReset = a.hasOtherHistory(a.rosterVersion); joined.IsReset {
+		joined.CommonMemberID = a.findCommonMemberID()
 	}
-	joined.RosterVersion, a.rosterVersion = r.rosterVersion, r.rosterVersion
+	joined.RosterVersion, a.rosterVersion, a.historyID = r.rosterVersion, r.rosterVersion, r.writer.GetStagedHistory().GetID()
 	if joined.Rights.HasAny() {
 		joined.RoomState = r.writer.Committed.GetMeeting().RoomState
 	}
@@ -76,29 +75,12 @@ func (m *Member) sendSnapshotIfBehind() (isSent bool) {
 	}
 	version := m.attachment.rosterVersion
 	changes, isComplete := m.room.writer.Committed.GetChanges(version)
-	needsSnapshot := !isComplete || len(changes) > maxReplayedChanges || m.hasOtherHistory(version) ||
+	needsSnapshot := !isComplete || len(changes) > maxReplayedChanges || m.attachment.hasOtherHistory(version) ||
 		version < m.state.Record.Admission.Version
 	if needsSnapshot {
 		m.sendSnapshot()
 	}
-	m.clearMaxRosterVersion()
 	return needsSnapshot
-}
-
-// clearMaxRosterVersion records that the client has this owner's history.
-func (m *Member) clearMaxRosterVersion() {
-	if m.state.MaxRosterVersion != 0 {
-		m.state.MaxRosterVersion = 0
-		m.MarkChanged(true)
-	}
-}
-
-// hasOtherHistory reports whether a client at rosterVersion has seen changes that the loaded roster lacks.
-func (m *Member) hasOtherHistory(rosterVersion uint64) bool {
-	r := m.room
-	return r.writer != nil && !r.isFollower() &&
-		(rosterVersion > cmp.Or(m.state.MaxRosterVersion, r.rosterVersion) ||
-			r.writer.GetHeader().LostVersions.ContainsExclusive(rosterVersion))
 }
 
 // sendMissingChanges sends the committed changes after the attachment's version, at once or in its turn.

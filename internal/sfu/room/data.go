@@ -30,14 +30,12 @@ type roomData struct {
 	// isOpen means that the log is loaded, and that deferred has run.
 	isOpen bool
 	// deferred holds the messages that have arrived before that, and the leaves that follow them.
-	deferred []func()
-	// deferredBytes also counts the messages of blocked senders.
+	deferred      []func()
 	deferredBytes int
 	// waiters run once the log has committed their index.
 	waiters    []commitWaiter
 	write      dataWrite
 	unreliable unreliableData
-	loss       lossEvidence
 	// deliveryIdleTime is when the accepted messages no longer count toward maxDeliveryRate.
 	deliveryIdleTime eventloop.Time
 }
@@ -57,14 +55,6 @@ type senderState struct {
 	minAttempt uint32
 	// isRestarted means that the next message is the first of such a connection.
 	isRestarted bool
-	// resumeIndex is the position of the latest resume at this owner, and at least 1. It is 0 without one.
-	resumeIndex uint64
-	// inheritedIndex is the replica's FinalDataIndex. It is not replicated further, because it may be outdated.
-	inheritedIndex uint64
-	// isBlocked means that a standby may still have a FinalDataIndex. blockedCallbacks holds the member's messages
-	// meanwhile, and a leave that follows them.
-	isBlocked        bool
-	blockedCallbacks []func()
 }
 
 // getAcceptedSequence returns the sequence after which the member's next new message follows.
@@ -87,15 +77,14 @@ func (m *Member) handleData(message protocol.Data) {
 		r.relayUnreliable(message)
 		return
 	}
-	m.clearFinalDataIndex()
 	switch size := datalog.GetSize(&message); {
-	case data.isOpen && !m.sender.isBlocked:
+	case data.isOpen:
 		m.acceptData(message)
 	case data.deferredBytes+size > datalog.MaxPendingBytes:
 		m.closeForBacklog()
 	default:
 		data.deferredBytes += size
-		m.runWhenUnblocked(func() {
+		r.runAfterDataLoad(func() {
 			if data.deferredBytes -= size; r.members.Get(record.ID) == m {
 				m.acceptData(message)
 			}
@@ -167,17 +156,7 @@ func (m *Member) closeForRetry(delay time.Duration, cause string) {
 
 // runAfterOwnData calls callback once the leaving member's accepted messages have committed.
 func (m *Member) runAfterOwnData(callback func()) {
-	m.setFinalDataIndex()
-	m.runWhenUnblocked(func() { m.runAfterAcceptedData(callback) })
-}
-
-// runWhenUnblocked is runAfterDataLoad, which also waits for the end of isBlocked.
-func (m *Member) runWhenUnblocked(callback func()) {
-	if m.sender.isBlocked {
-		m.sender.blockedCallbacks = append(m.sender.blockedCallbacks, callback)
-	} else {
-		m.room.runAfterDataLoad(callback)
-	}
+	m.room.runAfterDataLoad(func() { m.runAfterAcceptedData(callback) })
 }
 
 // runAfterDataLoad calls callback once the log is loaded, and has the messages that arrived before.

@@ -12,7 +12,6 @@ import (
 // startData sets the positions from which the member's new attachment sends and receives.
 func (m *Member) startData() {
 	a, sender := m.attachment, &m.sender
-	m.clearFinalDataIndex()
 	sender.gapTime = 0
 	sender.isRestarted = sender.minAttempt != 0 && a.Request.Attempt >= sender.minAttempt && !a.Request.IsReattachment
 	if a.dataStartIndex = a.Request.Cursor.DataIndex; m.room.data.log != nil && m.room.data.log.IsLoaded() {
@@ -24,44 +23,40 @@ func (m *Member) startData() {
 func (a *attachment) startReading() {
 	r, log, index := a.room, a.room.data.log, a.Request.Cursor.DataIndex
 	id := a.member.state.Record.ID
-	if r.isFollower() {
-		return
-	}
-	if !a.member.state.Record.Rights.HasAny() {
-		// A loss of the store may have undone its admission.
-		if !log.IsKnownIndex(index) {
-			a.member.handleUnknownPosition()
-		}
+	if r.isFollower() || !a.member.state.Record.Rights.HasAny() {
 		return
 	}
 	if log.IsKnownIndex(index) {
-		r.handleKnownPosition(id)
 		a.StartReading(log, log.GetStartIndex(id, index))
 		return
 	}
 	// The index may be from a later owner, unless this write succeeds.
-	if a.dataStartIndex = log.FindKnownIndex(index); a.member.hasJoinedBeforeLoss() {
-		a.dataStartIndex = log.FindCommonIndex(index)
-	}
-	a.member.handleUnknownPosition()
+	a.dataStartIndex = a.findCommonIndex()
 	r.writer.StageHeader()
 	r.writer.RunAfterCommit(func() {
-		if r.isClosed {
-			return
-		}
-		// A generation may have opened meanwhile.
-		a.member.handleUnknownPosition()
-		if a.IsClosed() {
+		if r.isClosed || a.IsClosed() {
 			return
 		}
 		r.logger.Info("a client has a data index that the room lacks", "member", id, "index", index)
-		if log.IsLostIndex(index) {
+		// A generation may have opened meanwhile.
+		a.member.handleUnknownIndex()
+		if a.dataStartIndex = a.findCommonIndex(); log.IsLostIndex(index, a.dataStartIndex) {
 			a.StartReading(log, index)
 		} else {
 			a.StartReadingAfterGap(log, a.dataStartIndex)
 		}
 		gatewaylink.SendCommittedData(a.Connection)
 	})
+}
+
+// findCommonIndex returns the position from which a client reads whose index the log lacks. A lost history can have had
+// a later owner, and so higher indexes than the messages that follow the loss here.
+func (a *attachment) findCommonIndex() uint64 {
+	index := a.Request.Cursor.DataIndex
+	if history := a.room.writer.GetStagedHistory(); uint64(a.member.state.Record.ID) <= history.StartVersion {
+		index = min(index, history.StartIndex)
+	}
+	return a.room.data.log.FindKnownIndex(index)
 }
 
 func (r *Room) sendCommittedData() {

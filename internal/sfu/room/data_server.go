@@ -21,12 +21,8 @@ func (r *Room) sendServerData(request *wire.AdminRequest, reply func(wire.AdminR
 		isAppended, _ = log.FindServerMessage(request.Data.RequestID, 0)
 	}
 	if !isKnown {
-		// The gateway's request times out, unless the payloads arrive first.
-		r.loop.RunAfter(sequenceRetryDelay, func() {
-			if !r.isClosed && r.loop.GetWallTime().ToStandard().Sub(request.WallTime.ToStandard()) < wire.AdminTimeout {
-				r.sendServerData(request, reply)
-			}
-		})
+		r.replyAfterCommit(wire.AdminReply{Error: protocol.NewUnavailableError(
+			"the room's data log has a gap since the request began; the message may have been delivered")}, reply)
 		return
 	}
 	if !isAppended {

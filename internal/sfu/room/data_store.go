@@ -55,8 +55,6 @@ type dataWrite struct {
 func (r *Room) openDataLog() {
 	r.data.log = datalog.Open(r.writer.GetHeader(), r.data.inheritedStatus, r.service.config.GetMirror(r.name))
 	r.writer.Messages = r
-	r.setDataGeneration()
-	r.loadUnverifiedSenders()
 	page := r.writer.FirstMessagePage
 	r.writer.FirstMessagePage = nil
 	r.handleDataPage(page)
@@ -79,7 +77,6 @@ func (r *Room) handleDataPage(page []store.Entry) {
 		return
 	}
 	r.holders.ScheduleCopies()
-	r.verifyRecordedPositions()
 	for _, m := range r.members.ListValues() {
 		if m.attachment != nil {
 			m.attachment.startReading()
@@ -151,7 +148,6 @@ func (r *Room) TakeMessageWrite() *roster.MessageWrite {
 	budget.TakeBytes(-write.reservedBytes)
 	maxBytes := datalog.MaxEntryBytes
 	if hasChanges {
-		r.checkUnverifiedSenders()
 		budget.CountRosterWrite()
 		maxBytes = datalog.MaxSharedEntryBytes
 	}

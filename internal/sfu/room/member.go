@@ -92,7 +92,6 @@ func (r *Room) InheritMember(state *wire.MemberState, failureTime eventloop.Time
 	m := r.addMember(&state.Record)
 	m.state, m.presenceTime = *state, m.presenceTime.Add(-state.AbsenceDuration)
 	m.state.Record = r.mutes.ApplyTo(state.Record)
-	m.sender.inheritedIndex, m.state.FinalDataIndex = state.FinalDataIndex, 0
 	if !m.isLocal() {
 		return
 	}
@@ -133,9 +132,6 @@ func (r *Room) putMember(record *roster.Record) {
 	if m == nil {
 		m = r.addMember(record)
 		m.joinTime, m.hasJoinedThisOwner = r.loop.Now(), r.writer != nil
-		if !m.hasJoinedThisOwner {
-			m.state.MaxRosterVersion = r.loadedVersion
-		}
 		if !m.hasJoinedThisOwner && record.Section == r.sectionIndex {
 			r.host.HandleUnreplicatedMember(record.ID, false)
 		}
@@ -244,6 +240,5 @@ func (m *Member) handleSubscription(subscription protocol.Subscription) {
 func (m *Member) runTick() {
 	m.checkPresence()
 	m.checkDataGap()
-	m.setFinalDataIndex()
 	m.media.RunTick()
 }

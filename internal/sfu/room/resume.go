@@ -51,7 +51,6 @@ func (m *Member) handleResume(a *attachment) {
 		return
 	}
 	m.recordPresence()
-	m.recordResumePosition(a.Request.Cursor.DataIndex)
 	if m.isConfirmedByClaim(a.Request) {
 		m.confirmAttachment(a)
 		return
@@ -113,7 +112,7 @@ func (m *Member) bindProvisionally(a *attachment) {
 	hasLaterSession := m.media.IsOfLaterOwner(request.SessionID) && !request.IsMediaSilent && !request.IsSessionLost
 	switch {
 	case a.IsClosed() || a.member != nil || r.members.Get(m.state.Record.ID) != m:
-	case !hasLaterSession && !m.hasOtherHistory(request.Cursor.RosterVersion):
+	case !hasLaterSession && !a.hasOtherHistory(request.Cursor.RosterVersion):
 		m.bindAttachment(a)
 	case r.service.config.IsStoreFailing():
 		a.Refuse(wire.NewSupersededError())

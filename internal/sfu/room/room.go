@@ -231,18 +231,6 @@ func (r *Room) VerifyOwnership() {
 	}
 }
 
-// HandleNewGeneration follows a loss of the store. An absent member may have followed
-// a later owner, whose changes are lost. Its versions can now repeat.
-func (r *Room) HandleNewGeneration() {
-	r.setDataGeneration()
-	for m := range r.members.IterateValues() {
-		if r.writer != nil && m.attachment == nil && m.state.MaxRosterVersion == 0 {
-			m.state.MaxRosterVersion = r.rosterVersion
-			m.MarkChanged(true)
-		}
-	}
-}
-
 // Close ends the term, and forgets the connections. It tells neither the clients nor the store.
 func (r *Room) Close() {
 	r.isClosed = true

@@ -100,7 +100,6 @@ func (s *Service) HandleDetach(address string, attachmentID uint64) {
 	if a := s.getAttachment(address, attachmentID); a != nil {
 		if a.member != nil {
 			a.member.setConnectionClosed(true)
-			defer a.member.setFinalDataIndex()
 		}
 		a.Close()
 	}

@@ -117,9 +117,8 @@
 //     last copy was destroyed may get a second index if its sender is told of a gap, and the indexes may fall after that
 //     gap.
 //   - Once a message has been echoed or delivered, no recipient may skip it, or lack it for 15 s on a working link, unless
-//     it has expired or lost its last copy, and a gap says so. For a destroyed message the gap may come later, or await its
-//     sender's timeout.
-//   - A gap is allowed only after a message's last copy was destroyed, after a loss of the store and a node during which a
-//     member leaves or vanishes, or 60 s after the receiver's previous message was sent. load cannot see the copies, so it
-//     counts all as destroyed once the store and a node are lost.
+//     it has expired or lost its last copy, and a gap says so. For a destroyed message the gap may come later.
+//   - A gap is allowed only after a message's last copy was destroyed, after a loss of the store and a node, or 60 s after
+//     the receiver's previous message was sent. load cannot see the copies, so it counts all as destroyed once the store
+//     and a node are lost.
 package checker

@@ -15,12 +15,6 @@ const messageRetention = 60 * time.Second
 // storedOverheadBytes is about what the store needs for a message, apart from its text.
 const storedOverheadBytes = 200
 
-// maxOrdinaryLeaveTime exceeds the time to acknowledge a leave without a fault.
-const maxOrdinaryLeaveTime = time.Second
-
-// memberTimeout is how long the servers keep a member that has vanished.
-const memberTimeout = 30 * time.Second
-
 // message is one reliable data message, with what all members observed of it.
 type message struct {
 	SentMessage
@@ -157,8 +151,8 @@ func (c *messageCheck) isAvailable(entry *message, at time.Duration) bool {
 	return at < min(entry.At+messageRetention, c.findLossTime(entry.At, entry.Index))
 }
 
-// isLossReported reports whether entry was destroyed, and receiver has had the notice that the servers can give. They
-// learn of the loss from a member that has seen entry, or from its sender's timeout, so the gap can be out of position.
+// isLossReported reports whether entry was destroyed, and receiver has had the notice that the servers can give.
+// It follows the messages that have survived, so it can be out of position.
 // No loss explains that receiver had skipped entry before it.
 func (c *messageCheck) isLossReported(entry *message, receiver *Subject, lastGapAt time.Duration) bool {
 	lossAt := c.findLossTime(entry.At, entry.Index)
@@ -168,25 +162,18 @@ func (c *messageCheck) isLossReported(entry *message, receiver *Subject, lastGap
 	if lossAt == scenario.Forever || slices.ContainsFunc(receiver.Record.Deliveries, precedesLoss) {
 		return false
 	}
-	return lastGapAt >= lossAt || !entry.sender.isPresentAtEnd && receiver.getWorkingTime(lossAt) < memberTimeout+maxSettledLag
+	return lastGapAt >= lossAt || !entry.sender.isPresentAtEnd && receiver.getWorkingTime(lossAt) < maxSettledLag
 }
 
 // findDoubtTime returns when the servers may first have lacked a message, or the means to exclude that. Those are gone
-// if the store and a node are lost, and a member who may have sent through that node is leaving, or vanishes.
+// if the store and a node are lost.
 func (c *messageCheck) findDoubtTime() time.Duration {
-	doubtAt, ownerLossAt := scenario.Forever, c.run.findOwnerLossTime()
+	doubtAt := c.run.findOwnerLossTime()
 	for _, loss := range c.losses {
 		doubtAt = min(doubtAt, loss.At)
 	}
 	if destroyedAt, isDestroyed := c.run.DestroyedRooms[c.roommates[0].Room.Index]; isDestroyed && c.run.ExcusesDestroyedRooms {
 		doubtAt = min(doubtAt, destroyedAt)
-	}
-	for _, member := range c.roommates {
-		history := &member.Record.History
-		hasLeftDuringFault := history.LeaveAckAt > ownerLossAt && history.LeaveAckAt-history.LeaveRequestAt > maxOrdinaryLeaveTime
-		if hasLeftDuringFault || history.LeaveAckAt == scenario.Forever && !member.isPresentAtEnd {
-			doubtAt = min(doubtAt, max(ownerLossAt, min(history.LeaveRequestAt, member.Record.EndAt)))
-		}
 	}
 	return doubtAt
 }

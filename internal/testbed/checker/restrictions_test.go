@@ -216,7 +216,7 @@ func TestDataMessages(t *testing.T) {
 			r.addStoreLoss()
 			endNodes(r, 0, "sfu-0")
 			r.ExcusesDestroyedRooms = true
-		}, "was told of a gap"},
+		}, "which had a copy"},
 		"gap for a destroyed message":                 {func(r *Run) { destroyMessages(r, 2, 3); addGap(r, 1) }, ""},
 		"gap for another than the destroyed message":  {func(r *Run) { destroyMessages(r, 1, 2); addGap(r, 1) }, "which had a copy"},
 		"destroyed message without a gap":             {func(r *Run) { destroyMessages(r, 2, 3); dropDelivery(r, 1) }, "never received message 1 of m1"},

@@ -74,8 +74,8 @@ func (h *history) checkUnseenLeaves(members map[uint32]record.Member, instant ti
 	}
 }
 
-// checkFreshness: a read or join includes every version that anyone saw before it, a client is reset only if changes
-// were destroyed, and a client that stays connected learns every change.
+// checkFreshness: a read or join includes every version that anyone saw before it, a client is reset only after a loss
+// of the store and a node, and a client that stays connected learns every change.
 func (h *history) checkFreshness() {
 	for _, s := range h.listSnapshotsAfter(h.startTime) {
 		expected := h.getKnownVersion(s.requestTime)
@@ -88,7 +88,8 @@ func (h *history) checkFreshness() {
 		s := h.sessions[event.Session]
 		switch joined := getJoined(event); {
 		case joined != nil && joined.Members != nil:
-			isValid := s.startTime < h.startTime || !joined.IsReset && joined.RosterVersion >= versions[s.name]
+			mayReset := h.mayLoseData(s.startTime, event.Time)
+			isValid := s.startTime < h.startTime || (!joined.IsReset || mayReset) && joined.RosterVersion >= versions[s.name]
 			h.expect(RosterFreshness, event.Time, isValid, "%s goes from version %d to %d, with reset: %t",
 				s, versions[s.name], joined.RosterVersion, joined.IsReset)
 			versions[s.name] = joined.RosterVersion

@@ -79,6 +79,8 @@ type Client struct {
 	DataVersions []uint64
 	// DataGaps holds the length of Data at each DataGap.
 	DataGaps []int
+	// Resets holds each Joined with IsReset.
+	Resets []protocol.Joined
 	// DataRefusals answer the messages of Send that have AcceptsRefusal.
 	DataRefusals []protocol.DataRefusal
 	// ReceivedBytes sums the sizes of all signalling messages.
@@ -338,6 +340,9 @@ func (c *Client) handleJoined(joined *protocol.Joined) {
 	}
 	if c.IsProvisional, c.isAttached = joined.IsProvisional, true; !c.IsProvisional || c.OmitsApplied {
 		c.ResumeToken = joined.ResumeToken
+	}
+	if joined.IsReset {
+		c.Resets = append(c.Resets, *joined)
 	}
 	if joined.Members != nil {
 		c.Members, c.RosterVersion, c.RoomState = joined.Members, joined.RosterVersion, joined.RoomState
