@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 
+	"github.com/curvato/steadycall/internal/cluster/datakey"
 	"github.com/curvato/steadycall/internal/cluster/generation"
 	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/placement"
@@ -89,6 +90,9 @@ type Gateway struct {
 	errorCounts       map[protocol.ErrorCode]uint64
 	// roomOwners holds, by room, the link that has it in roomVersions.
 	roomOwners map[string]*nodeLink
+	// dataKeyDigest is that of dataKeys.
+	dataKeys      datakey.Set
+	dataKeyDigest uint64
 }
 
 // New starts a Gateway.
@@ -132,6 +136,8 @@ func (g *Gateway) HandleEnvelope(address string, envelope *wire.Envelope) {
 		if connection := g.attachments[envelope.Attached.AttachmentID]; connection != nil {
 			connection.handleAttached(envelope.Attached)
 		}
+	case envelope.DataKeys != nil:
+		g.addDataKeys(envelope.DataKeys.Keys)
 	case envelope.Replacement != nil:
 		if connection := g.attachments[envelope.Replacement.AttachmentID]; connection != nil {
 			connection.handleReplacement(envelope.Replacement)

@@ -146,6 +146,7 @@ func (l *nodeLink) handleReply(reply *wire.HeartbeatReply) {
 	}
 	l.incarnation, l.pendingCount, l.unregisterCount = reply.Incarnation, 0, 0
 	l.dataDemand = reply.DataDemand
+	l.compareDataKeys(reply.DataKeyDigest)
 	l.handleRoomVersions(reply.RoomVersions)
 	l.scheduleSlot(reply)
 	hasBeenReset := l.hasBeenReset

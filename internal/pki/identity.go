@@ -2,6 +2,8 @@ package pki
 
 import (
 	"cmp"
+	"crypto/hkdf"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
@@ -92,6 +94,21 @@ func getChainExpiry(chain []*x509.Certificate) time.Time {
 
 // GetExpiry returns the end of the certificate's validity. For a role's identity, that includes its authority's.
 func (i *Identity) GetExpiry() time.Time { return i.expiry }
+
+// GetIssueTime returns the start of the certificate's validity.
+func (i *Identity) GetIssueTime() time.Time { return i.certificate.Leaf.NotBefore }
+
+// DeriveSecret returns a secret for purpose that only the holders of the certificate's private key can compute.
+func (i *Identity) DeriveSecret(purpose string) (secret [sha256.Size]byte, err error) {
+	derived, err := x509.MarshalPKCS8PrivateKey(i.certificate.PrivateKey)
+	if err == nil {
+		derived, err = hkdf.Key(sha256.New, derived, nil, purpose, len(secret))
+	}
+	if err != nil {
+		return secret, fmt.Errorf("derive a secret from %s: %w", i.Files.Key, err)
+	}
+	return [sha256.Size]byte(derived), nil
+}
 
 // NewTLSConfig returns the mutual TLS configuration for both ends of a
 // connection between any two processes of the cluster.

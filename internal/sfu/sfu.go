@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/datakey"
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/ops/config"
 	"github.com/curvato/steadycall/internal/ops/monitoring"
@@ -46,7 +47,10 @@ func Run(ctx context.Context, process *role.Process) error {
 	if err != nil {
 		return err
 	}
-	s := &server{process: process}
+	s := &server{process: process, dataKey: datakey.Key{IssueSeconds: process.Identity.GetIssueTime().Unix()}}
+	if s.dataKey.Secret, err = process.Identity.DeriveSecret("steadycall data messages"); err != nil {
+		return err
+	}
 	if s.webhooks, err = startWebhooks(process); err != nil {
 		return err
 	}
@@ -88,6 +92,7 @@ type server struct {
 	node    *control.Node
 	// webhooks is nil if webhooks are off.
 	webhooks *webhook.Sender
+	dataKey  datakey.Key
 }
 
 func (s *server) buildControlConfig(candidates []mediaplane.Candidate) control.Config {
@@ -107,6 +112,7 @@ func (s *server) buildControlConfig(candidates []mediaplane.Candidate) control.C
 		Fingerprint:     s.media.GetFingerprint(),
 		MaxParticipants: settings.SFU.MaxParticipants,
 		DataRates:       datalog.Rates{EntriesPerSecond: settings.SFU.DataEntriesPerSecond, BytesPerSecond: settings.SFU.DataBytesPerSecond},
+		DataKey:         s.dataKey,
 		EgressLimit:     bwe.Mbps.Scale(settings.SFU.MaxEgressMbps),
 		ExpectsData:     s.process.Config.Store.ExpectsData,
 		HandleSurge:     func() { go gctuner.Pause(collectionPause) },

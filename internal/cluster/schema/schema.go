@@ -38,6 +38,9 @@ const (
 	TombstonePrefix = "/steadycall/tombstones/"
 )
 
+// DataKeyPrefix has, under the ID of a node's key for data messages, the earlier keys that it has encrypted.
+const DataKeyPrefix = "/steadycall/data-keys/"
+
 // ClockKey holds the time of the store clock. It is absent until a gateway first advances it.
 const ClockKey = "/steadycall/clock"
 

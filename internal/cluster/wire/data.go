@@ -3,6 +3,7 @@ package wire
 import (
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/datakey"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
@@ -71,6 +72,9 @@ type PayloadMessage struct {
 	Fragments []MessageFragment
 	IsAck     bool
 }
+
+// DataKeys goes from a gateway to a node whose HeartbeatReply has another DataKeyDigest, which answers with the union.
+type DataKeys struct{ Keys datakey.Set }
 
 // DataDemand is what a node has recently asked of the store, in fractions of the cluster's budget for data messages.
 type DataDemand struct {

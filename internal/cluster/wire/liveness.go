@@ -36,8 +36,9 @@ type HeartbeatReply struct {
 	Store     StoreStatus
 	// RoomVersions is set for a gateway.
 	RoomVersions RoomVersions
-	// DataDemand is set for a gateway.
-	DataDemand DataDemand
+	// DataDemand and DataKeyDigest are set for a gateway.
+	DataDemand    DataDemand
+	DataKeyDigest uint64
 	// RegionRoundTrips are from the node's region.
 	RegionRoundTrips []RegionRoundTrip
 }

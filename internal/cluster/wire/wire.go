@@ -59,6 +59,7 @@ type Envelope struct {
 	StrayAudio *mediaplane.StrayAudio
 
 	Payloads *PayloadMessage
+	DataKeys *DataKeys
 
 	SectionFeed   *SectionFeed
 	SectionStatus *SectionStatus

@@ -89,6 +89,9 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 		n.mediaPath.HandleMeasurement(*envelope.PathReport)
 	case envelope.StrayAudio != nil:
 		n.handleStrayAudio(*envelope.StrayAudio)
+	case envelope.DataKeys != nil:
+		n.dataKeys.AddKeys(envelope.DataKeys.Keys)
+		n.send(address, &wire.Envelope{DataKeys: &wire.DataKeys{Keys: n.dataKeys.GetKeys()}})
 	case envelope.Payloads != nil:
 		n.payloads.HandleMessage(address, envelope.Payloads)
 	case envelope.SectionFeed != nil, envelope.SectionStatus != nil:

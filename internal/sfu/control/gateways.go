@@ -32,7 +32,7 @@ func (n *Node) handleHeartbeat(address string, heartbeat *wire.Heartbeat, replyP
 		reply.Store = n.store.GetStatus()
 		if link := n.gateways.Get(address); link != nil {
 			reply.RoomVersions = link.TakeRoomVersions(n.listOccupiedRooms())
-			reply.DataDemand = n.rosters.GetDataDemand()
+			reply.DataDemand, reply.DataKeyDigest = n.rosters.GetDataDemand(), n.dataKeys.GetDigest()
 		} else {
 			reply.Load.OtherDrainCount = n.countOtherDrains(address)
 		}

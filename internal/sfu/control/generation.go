@@ -76,6 +76,7 @@ func (n generationReporter) WriteReport(target store.Store, generationID string,
 }
 
 func (n generationReporter) HandleOpen(hasMissed bool) {
+	n.dataKeys.HandleLoss()
 	n.clock.HandleLoss()
 	n.payloads.EndReport()
 	if n.archive.EndReport(); hasMissed {

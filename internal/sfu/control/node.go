@@ -6,6 +6,7 @@ import (
 	"net/netip"
 
 	"github.com/curvato/steadycall/internal/cluster/calls"
+	"github.com/curvato/steadycall/internal/cluster/datakey"
 	"github.com/curvato/steadycall/internal/cluster/generation"
 	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/placement"
@@ -68,6 +69,8 @@ type Config struct {
 	SectionSize int
 	// DataRates is the cluster's budget for data messages.
 	DataRates datalog.Rates
+	// DataKey encrypts those messages in the store.
+	DataKey datakey.Key
 	// PostRoomEvent, if it is set, makes one attempt to deliver an event of a room
 	// that this node owns, and later calls done on Loop.
 	PostRoomEvent func(event outbox.Event, done func(isRetryable bool, err error))
@@ -97,6 +100,7 @@ type Node struct {
 	mediaPath   *detector.MediaPath
 	peers       *replication.Peers
 	payloads    *replication.Payloads
+	dataKeys    *datakey.Keeper
 	restarts    *scheduler.RestartQueue[*session.Session]
 	bursts      scheduler.BurstMeter
 	moves       *move.Planner
@@ -152,6 +156,7 @@ func New(config Config) *Node {
 	n.clock.Start()
 	n.retirements = registry.NewRetirements(n.loop, n.store, n.handleRetirement)
 	n.startReplication()
+	n.dataKeys = datakey.NewKeeper(n.loop, n.store.Guard, n.logger, config.DataKey)
 	n.history = calls.NewHistory(n.loop, n.logger)
 	n.rosters = room.NewService(room.Config{
 		Node: calls.Node{Name: config.Name, Region: config.Region}, History: n.history,
@@ -159,7 +164,7 @@ func New(config Config) *Node {
 		Clock: n.clock, GetGeneration: n.store.GetOpenRecord, IsStoreFailing: n.store.IsFailing,
 		IsStoreRecovering: n.store.IsRecovering, IsAnyRegionCutOff: n.isAnyRegionCutOff,
 		SettleOutage: func() { n.creditOutage(0) }, TrackRetirement: n.trackRetirement, SendDismissal: n.sendDismissal,
-		DataRates: config.DataRates, GetMirror: n.payloads.GetMirror, PostEvent: config.PostRoomEvent,
+		DataRates: config.DataRates, DataKeys: &n.dataKeys.Keyring, GetMirror: n.payloads.GetMirror, PostEvent: config.PostRoomEvent,
 	})
 	n.mediaPath = detector.NewMediaPath(n.loop, n.monitor.GetRunningTime, n.logger)
 	n.startScheduler()

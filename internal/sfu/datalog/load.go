@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/datakey"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
@@ -34,7 +35,7 @@ type loader struct {
 
 // Open starts the log of the owner whose claim has committed header. status is from the previous owner, or zero.
 // Until IsLoaded, the caller passes HandlePage the Writer's FirstMessagePage, and then the result of each GetNextRead.
-func Open(header roster.Header, status wire.DataStatus, mirror *Mirror) *Log {
+func Open(header roster.Header, status wire.DataStatus, mirror *Mirror, keys *datakey.Keyring) *Log {
 	return &Log{
 		room: header.Room, creationTime: header.CreationTime, owner: header.Owner, position: header.Messages,
 		generationHash: header.GetGeneration(), unverifiedVersion: header.Messages.UnverifiedVersion,
@@ -42,7 +43,7 @@ func Open(header roster.Header, status wire.DataStatus, mirror *Mirror) *Log {
 		loader: &loader{
 			nextOffset: header.Messages.StartOffset, lastMemberID: protocol.MemberID(header.Version), clock: status.Clock,
 		},
-		mirror:    mirror,
+		mirror: mirror, keys: keys,
 		retention: retention{endTime: status.RetentionEndTime},
 	}
 }
@@ -104,7 +105,11 @@ func (l *Log) loadUnorderedMessages(stored store.Entry) error {
 }
 
 func (l *Log) loadEntry(stored store.Entry) error {
-	decoded, err := schema.Decode[entry[roster.StoredMessage]](stored)
+	plaintext, err := l.keys.Decrypt(l.room, stored.Value)
+	if err != nil {
+		return fmt.Errorf("key %q: %w", stored.Key, err)
+	}
+	decoded, err := schema.Decode[entry[roster.StoredMessage]](store.Entry{Key: stored.Key, Value: plaintext})
 	offset, offsetErr := strconv.ParseUint(stored.Key[strings.LastIndexByte(stored.Key, '/')+1:], 16, 64)
 	if err = errors.Join(err, offsetErr); err != nil {
 		return err

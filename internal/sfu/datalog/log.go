@@ -4,7 +4,7 @@
 // transaction, which compares the room's header. Only after HandleCommit does FindNext return them, for delivery
 // and echo. A later owner loads the same log, so no decision here depends on which nodes seem to be alive.
 //
-// An entry contains its messages, so a message waits until the Budget allows its bytes.
+// An entry contains its messages, encrypted, so a message waits until the Budget allows its bytes.
 //
 // Every holder also keeps the committed keys in a Mirror, and writes them back in a Report if the store loses them.
 //
@@ -17,6 +17,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/datakey"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/protocol"
@@ -79,6 +80,7 @@ type Log struct {
 	loader   *loader
 	// mirror is the node's, and outlives the Log.
 	mirror *Mirror
+	keys   *datakey.Keyring
 
 	// records is in index order. Those after committedIndex are pending.
 	records []record

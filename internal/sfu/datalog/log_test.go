@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/datakey"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
@@ -44,7 +45,7 @@ func (f *fixture) read(operations ...store.Operation) []store.Entry {
 
 func (f *fixture) claim(status wire.DataStatus) {
 	f.header.Owner = roster.Grant{Address: "owner", Epoch: f.header.Owner.Epoch + 1}
-	f.log = Open(f.header, status, f.mirror)
+	f.log = Open(f.header, status, f.mirror, &datakey.Keyring{})
 	for page := f.read(store.Operation{Key: roster.GetMessageSummaryKey(room)}); !f.log.IsLoaded(); page = nil {
 		f.loadPage(append(page, f.read(f.log.GetNextRead())...))
 	}

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 )
@@ -84,4 +86,26 @@ func TestEpochThatRepeatsInALaterGenerationRepeatsNoIndex(t *testing.T) {
 		}
 		indexes = append(indexes, f.log.GetCommittedIndex())
 	}
+}
+
+// These values are as commit 0ebace08 stored them. The text of a reference was only in the memory of its holders.
+func TestUnencryptedEntriesOfAnEarlierReleaseOpen(t *testing.T) {
+	f := newFixture(t)
+	for _, record := range []string{
+		`"previous":0,"time":1,"messages":[{"data":{"from":1,"index":11,"sequence":1,"text":"stored"},"lastMember":3}]`,
+		`"previous":11,"time":2,"summary":{"last":13,"lastMember":3,"broadcasts":[{},{}],"members":{"1":{"q":3,"s":13},"2":{"r":13}}},` +
+			`"reference":{"holders":[{"address":"owner","epoch":1}],"first":12,"bytes":600}`,
+	} {
+		value := []byte(`{"format":1,"record":{` + record + `}}`)
+		f.read(store.Operation{Kind: store.Put, Key: roster.GetMessageEntryKey(room, f.header.Messages.EndOffset), Value: value})
+		f.header.Messages.EndOffset += uint64(len(value))
+	}
+	f.header.Messages.LastIndex = 13
+	f.claim(wire.DataStatus{})
+	f.send(1, "later")
+	f.flush()
+	f.claim(wire.DataStatus{})
+	f.checkReceived(1, "stored ack3 later")
+	f.checkReceived(2, "stored gap later")
+	f.checkReceived(3, "stored later")
 }

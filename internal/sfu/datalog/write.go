@@ -13,7 +13,7 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-// entry is the stored form of one batch. It has either Messages or a Summary. Message is roster.StoredMessage, or its
+// entry is the plaintext of one batch. It has either Messages or a Summary. Message is roster.StoredMessage, or its
 // JSON.
 type entry[Message any] struct {
 	// PreviousIndex ends the entry before this one, so that a reader notices a missing entry.
@@ -77,6 +77,7 @@ func (l *Log) BuildWrite(now eventloop.Time, maxBytes int, isMember func(protoco
 	}
 	if built := l.buildEntry(next, maxBytes); built != nil {
 		put := schema.NewPut(roster.GetMessageEntryKey(l.room, next.position.EndOffset), built)
+		put.Value = l.keys.Encrypt(l.room, put.Value)
 		next.position.EndOffset += uint64(len(put.Value))
 		operations, next.entryValue = append(operations, put), put.Value
 	}

@@ -27,6 +27,8 @@ type roomData struct {
 	log *datalog.Log
 	// inheritedStatus is from the previous owner, or zero.
 	inheritedStatus wire.DataStatus
+	// keyWaitTime is how long the load has waited for the key of an entry.
+	keyWaitTime time.Duration
 	// isOpen means that the log is loaded, and that deferred has run.
 	isOpen bool
 	// deferred holds the messages that have arrived before that, and the leaves that follow them.

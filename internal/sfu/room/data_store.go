@@ -15,6 +15,10 @@ import (
 // budgetPollInterval is how late a room may learn that the budget allows its write.
 const budgetPollInterval = 10 * time.Millisecond
 
+// keyTimeout is how long a load waits for a gateway or the store to supply the key of another certificate. The room's
+// messages wait meanwhile, and afterwards the entries of that key count as lost.
+const keyTimeout = 10 * time.Second
+
 // nodeData is the state for data messages that a node's rooms share.
 type nodeData struct {
 	loop   *eventloop.Loop
@@ -53,7 +57,8 @@ type dataWrite struct {
 
 // openDataLog follows the claim.
 func (r *Room) openDataLog() {
-	r.data.log = datalog.Open(r.writer.GetHeader(), r.data.inheritedStatus, r.service.config.GetMirror(r.name))
+	config := &r.service.config
+	r.data.log = datalog.Open(r.writer.GetHeader(), r.data.inheritedStatus, config.GetMirror(r.name), config.DataKeys)
 	r.writer.Messages = r
 	page := r.writer.FirstMessagePage
 	r.writer.FirstMessagePage = nil
@@ -62,6 +67,12 @@ func (r *Room) openDataLog() {
 
 func (r *Room) handleDataPage(page []store.Entry) {
 	if r.isClosed {
+		return
+	}
+	lacksKey := func(stored store.Entry) bool { return r.service.config.DataKeys.LacksKey(stored.Value) }
+	if r.data.keyWaitTime < keyTimeout && slices.ContainsFunc(page, lacksKey) {
+		r.data.keyWaitTime += roster.RetryInterval
+		r.loop.RunAfter(roster.RetryInterval, func() { r.handleDataPage(page) })
 		return
 	}
 	remaining, err := r.data.log.HandlePage(r.loop.Now(), page)

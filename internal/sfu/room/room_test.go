@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/calls"
+	"github.com/curvato/steadycall/internal/cluster/datakey"
 	"github.com/curvato/steadycall/internal/cluster/generation"
 	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/roster"
@@ -102,6 +103,7 @@ func newOwner(target memstore.Client, epoch profile.Epoch) *testOwner {
 		IsStoreRecovering: func() bool { return false },
 		SettleOutage:      func() {},
 		History:           calls.NewHistory(loop, slog.New(slog.DiscardHandler)),
+		DataKeys:          &datakey.Keyring{},
 		GetMirror:         func(string) *datalog.Mirror { return &datalog.Mirror{} },
 	}).NewRoom("room", epoch, slog.New(slog.DiscardHandler), o, absentHolders{})
 	return o

@@ -2,6 +2,7 @@ package room
 
 import (
 	"github.com/curvato/steadycall/internal/cluster/calls"
+	"github.com/curvato/steadycall/internal/cluster/datakey"
 	"github.com/curvato/steadycall/internal/cluster/generation"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/storeclock"
@@ -42,6 +43,7 @@ type Config struct {
 	History *calls.History
 
 	DataRates datalog.Rates
+	DataKeys  *datakey.Keyring
 	GetMirror func(room string) *datalog.Mirror
 	// PostEvent is outbox.Config.PostEvent.
 	PostEvent func(event outbox.Event, done func(isRetryable bool, err error))

@@ -43,7 +43,7 @@ func (s snapshot) listSavedEntries() []store.Entry {
 
 func isSaved(key string) bool {
 	return !roster.IsMessageKey(key) && !slices.ContainsFunc([]string{
-		schema.NodePrefix, schema.RingPrefix, schema.RenewalPrefix, schema.TombstonePrefix,
+		schema.NodePrefix, schema.RingPrefix, schema.RenewalPrefix, schema.TombstonePrefix, schema.DataKeyPrefix,
 		schema.BackupRequestPrefix, schema.BackupFloorKey, schema.WaitingGenerationKey,
 	}, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
 }

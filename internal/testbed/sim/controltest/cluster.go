@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/datakey"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
@@ -48,6 +49,8 @@ type Options struct {
 
 // Cluster is a set of processes, their store and their clients.
 type Cluster struct {
+	// DataKey is that of the nodes that start from now on.
+	DataKey datakey.Key
 	// Loop is the world's clock; each process has its own, which stops while it is paused.
 	Loop     *eventloop.Loop
 	Nodes    []*Process
@@ -136,7 +139,7 @@ func (c *Cluster) AddNode() *Process {
 			Name: cmp.Or(c.options.NodeName, p.Address), Address: p.Address, Zone: zone, Region: region, Fingerprint: fingerprint,
 			Candidates:      []mediaplane.Candidate{{Address: address, Protocol: ice.ProtocolUDP}},
 			MaxParticipants: c.options.MaxParticipants, EgressLimit: c.options.EgressLimit,
-			PostRoomEvent: postRoomEvent, ExpectsData: c.ExpectsData, DataRates: c.options.DataRates,
+			PostRoomEvent: postRoomEvent, ExpectsData: c.ExpectsData, DataRates: c.options.DataRates, DataKey: c.DataKey,
 			SectionSize: c.options.SectionSize, RelayAddress: address,
 		})
 		i.handler = p.Node
