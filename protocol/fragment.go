@@ -6,7 +6,7 @@ import "unicode/utf8"
 // A smaller one compresses less, and a larger one keeps a client on a slow link longer without any message.
 const FragmentBytes = 4 << 10
 
-// Fragment is a part of a large ServerMessage with Data. The Texts up to IsLast,
+// Fragment is a part of a large ServerMessage with Data, Joined or Roster. The Texts up to IsLast,
 // on one connection, form that message. Other messages may come between them.
 type Fragment struct {
 	Text   string `json:"text"`

@@ -34,12 +34,16 @@ type dataQueue struct {
 	pacer     dataPacer
 	// isPacing means that a timer will write the next part.
 	isPacing bool
+	// undrainedRosterCount counts the fragmented roster messages that the network has not taken yet.
+	undrainedRosterCount int
 }
 
 // dataPart is one WebSocket message: the whole payload of a delivery, or a fragment that holds payloadBytes of it.
 type dataPart struct {
 	text         []byte
 	payloadBytes int
+	// isContinuation marks each fragment but the first.
+	isContinuation bool
 }
 
 // fragmentCache holds the fragments of the latest delivery, which its recipients share.
@@ -51,8 +55,8 @@ type fragmentCache struct {
 func (f *fragmentCache) getParts(delivery *wire.Delivery) []dataPart {
 	if f.delivery != delivery {
 		f.delivery, f.parts = delivery, nil
-		for _, fragment := range protocol.SplitMessage(delivery.Payload) {
-			f.parts = append(f.parts, dataPart{protocol.ServerMessage{Fragment: &fragment}.Encode(), len(fragment.Text)})
+		for index, fragment := range protocol.SplitMessage(delivery.Payload) {
+			f.parts = append(f.parts, dataPart{protocol.ServerMessage{Fragment: &fragment}.Encode(), len(fragment.Text), index > 0})
 		}
 	}
 	return f.parts
@@ -67,7 +71,7 @@ func (c *Connection) queueData(delivery *wire.Delivery) {
 	if c.data.acceptsFragments && len(payload) > protocol.FragmentBytes {
 		c.data.parts = append(c.data.parts, c.gateway.fragments.getParts(delivery)...)
 	} else {
-		c.data.parts = append(c.data.parts, dataPart{payload, len(payload)})
+		c.data.parts = append(c.data.parts, dataPart{text: payload, payloadBytes: len(payload)})
 	}
 	if c.data.queuedBytes += len(payload); c.data.queuedBytes > maxQueuedDataBytes {
 		c.closeSocket()
@@ -85,10 +89,7 @@ func (c *Connection) writeData() {
 		}
 		part := queue.parts[0]
 		queue.pacer.handleSend(now, len(part.text)-queue.pacer.takeCredit(part))
-		queue.parts[0], queue.parts = dataPart{}, queue.parts[1:]
-		c.socket.Send(part.text)
-		queue.queuedBytes -= part.payloadBytes
-		queue.unreportedBytes += part.payloadBytes
+		c.sendDataPart()
 		if queue.batchBytes += len(part.text); queue.batchBytes >= dataBatchBytes {
 			queue.drainTime = c.gateway.monitor.GetRunningTime()
 			c.socket.RunWhenDrained(c.handleDrain)
@@ -122,15 +123,22 @@ func (c *Connection) handleDrain() {
 
 // flushData passes the whole queue to the socket, although it has not drained.
 func (c *Connection) flushData() {
-	for _, part := range c.data.parts {
-		c.socket.Send(part.text)
+	for len(c.data.parts) > 0 {
+		c.sendDataPart()
 	}
-	c.data.unreportedBytes += c.data.queuedBytes
-	c.data.parts, c.data.queuedBytes = nil, 0
+}
+
+// sendDataPart passes the first part of the queue to the socket.
+func (c *Connection) sendDataPart() {
+	queue, part := &c.data, c.data.parts[0]
+	queue.parts[0], queue.parts = dataPart{}, queue.parts[1:]
+	c.socket.Send(part.text)
+	queue.queuedBytes -= part.payloadBytes
+	queue.unreportedBytes += part.payloadBytes
 }
 
 func (c *Connection) hasStoppedReading() bool {
-	return c.data.drainTime != 0 && c.gateway.monitor.GetRunningTime().Sub(c.data.drainTime) >= drainTimeout
+	return c.data.drainTime != 0 && c.data.undrainedRosterCount == 0 && c.gateway.monitor.GetRunningTime().Sub(c.data.drainTime) >= drainTimeout
 }
 
 // countDelivery adds a delivery of a data message to the next receipt.

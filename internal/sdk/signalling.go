@@ -27,7 +27,7 @@ const (
 	// It then dials a further gateway every dialInterval. The earlier connections stay open, so
 	// a slow link or a slow lookup loses no progress. A shorter interval adds load during an outage.
 	dialInterval = time.Second
-	// attachTimeout bounds the wait for Joined on a connection that still has heartbeats.
+	// attachTimeout bounds the wait for Joined, or for its next fragment, on a connection that still has heartbeats.
 	attachTimeout = 10 * time.Second
 	// The first redial is nearly immediate, because a rejoin may depend on it.
 	// maxBackoff bounds both the load of a long outage and the delay after it.
@@ -74,6 +74,8 @@ type gatewayConnection struct {
 	checkTimer                      *eventloop.Timer
 	// partialMessage holds the fragments so far of one message.
 	partialMessage []byte
+	// fragmentTime is when the latest fragment arrived, or 0.
+	fragmentTime eventloop.Time
 	// precedesEcho means that an earlier connection has delivered an echo since this one's Resume.
 	precedesEcho bool
 }
@@ -131,7 +133,7 @@ func showsLiveOwner(message *protocol.ServerMessage) bool {
 }
 
 func (c *gatewayConnection) handleFragment(fragment *protocol.Fragment) {
-	if c.isAttached() {
+	if c.fragmentTime = c.messageTime; c.isAttached() {
 		c.signalling.unansweredTime = 0
 		c.signalling.transfer.recordProgress(c.messageTime, len(fragment.Text))
 	}
@@ -152,7 +154,7 @@ var pingMessage = &protocol.ClientMessage{Ping: &protocol.Ping{}}
 
 func (c *gatewayConnection) checkTimeouts() {
 	now := c.signalling.client.loop.Now()
-	if now.Sub(c.messageTime) >= signallingTimeout || !c.isAttached() && now.Sub(c.dialTime) >= attachTimeout {
+	if now.Sub(c.messageTime) >= signallingTimeout || !c.isAttached() && now.Sub(max(c.dialTime, c.fragmentTime)) >= attachTimeout {
 		c.replaceAfter(0)
 		return
 	}
@@ -303,8 +305,11 @@ func (s *signalling) pollUpdate() {
 	s.updateTimer.SetAfter(pollInterval)
 }
 
+// mayDial is false while the fragments of a Joined arrive, since a later attempt would start it again.
 func (s *signalling) mayDial() bool {
-	return s.client.loop.Now() >= min(s.dialTime.Add(s.getDialInterval()), s.redialTime)
+	now := s.client.loop.Now()
+	isReceivingJoined := func(c *gatewayConnection) bool { return !c.isAttached() && now.Sub(c.fragmentTime) < replyTimeout }
+	return !slices.ContainsFunc(s.connections, isReceivingJoined) && now >= min(s.dialTime.Add(s.getDialInterval()), s.redialTime)
 }
 
 // redialIfStalled follows the end of an outage. A dial that began during it would wait for TCP's next retransmission.

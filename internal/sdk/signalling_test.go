@@ -158,3 +158,14 @@ func TestServerMuteTurnsSourceOffButOwnOldUpdateDoesNot(t *testing.T) {
 	receiveUpdate(5, protocol.Publishing{Camera: true})
 	expectEqual(t, "publishing after the mute", protocol.Publishing{}, f.client.publishing)
 }
+
+func TestJoinedMayOutlastTheAttachTimeoutWhileItsFragmentsArrive(t *testing.T) {
+	f := newFixture(t)
+	joined := &protocol.Joined{MemberID: ownID, RosterVersion: 1, Members: []protocol.Member{{ID: ownID, Name: strings.Repeat("x", 8*protocol.FragmentBytes)}}}
+	for _, fragment := range protocol.SplitMessage(protocol.ServerMessage{Joined: joined}.Encode()) {
+		f.loop.RunFor(signallingTimeout - checkInterval)
+		f.receive(protocol.ServerMessage{Fragment: &fragment})
+	}
+	expectEqual(t, "connection count", 1, len(f.connections))
+	expectEqual(t, "member ID", ownID, f.client.GetMemberID())
+}

@@ -161,6 +161,27 @@ test('fragments form one message, and keep a slow connection alive', (context) =
   assert.deepEqual(events, ['complete']);
 });
 
+test('a Joined may take longer than the attach timeout while its fragments arrive', async (context) => {
+  context.mock.timers.enable({ apis: ['setTimeout', 'setInterval', 'Date'] });
+  context.mock.method(performance, 'now', () => Date.now());
+  const browser = new FakeBrowser();
+  const room = new Room();
+  const connected = room.connect('http://127.0.0.1', 'token');
+  const { socket } = browser;
+  socket.onopen();
+  const members = [{ id: 1, identity: 'own', publishing: {} }];
+  const message = JSON.stringify({
+    joined: { memberId: 1, rosterVersion: 1, resumeToken: 'resume', rights: {}, members },
+  });
+  const size = Math.ceil(message.length / 8);
+  for (let start = 0; start < message.length; start += size) {
+    context.mock.timers.tick(2000);
+    browser.receive({ fragment: { text: message.slice(start, start + size), last: start + size >= message.length } });
+  }
+  assert.equal(browser.socket, socket);
+  await connected;
+});
+
 test('a second disconnect does not time out while echoes arrive', async (context) => {
   const { browser, room, receiveEcho } = joinRoom(context);
   const sends = Array.from({ length: 10 }, () => room.sendData('text'));

@@ -25,7 +25,7 @@ const DIAL_INTERVAL_MS = 1000;
 const UPDATE_POLL_INTERVAL_MS = 50;
 /** The data rate, in bytes a second, above which a bulk transfer is in progress. Chat stays below it. */
 const TRANSFER_BYTE_RATE = 2048;
-/** Bounds the wait for Joined on a connection that still has heartbeats. */
+/** Bounds the wait for Joined, or for its next fragment, on a connection that still has heartbeats. */
 const ATTACH_TIMEOUT_MS = 10_000;
 /** A connection that takes longer to open has probably lost a packet. */
 const STALLED_DIAL_MS = 700;
@@ -94,6 +94,7 @@ export function isFromLiveOwner({ error, heartbeat }) {
  * @property {string} url Its element of the gateway URLs.
  * @property {number} dialTime
  * @property {boolean} hasMessage
+ * @property {number} fragmentTime When the latest fragment arrived.
  * @property {boolean} [precedesEcho] Whether an earlier connection has delivered an echo since this one's Resume.
  * @property {SilenceTimer} silenceTimer
  * @property {ReturnType<typeof setInterval>} [pingTimer]
@@ -130,8 +131,6 @@ export class Signalling {
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #retryTimer;
   #probeTime = -Infinity;
-  /** When a fragment last arrived on the joined connection. */
-  #fragmentTime = -Infinity;
   /** A bulk transfer counts as in progress until then, which is at most SILENCE_TIMEOUT_MS after its latest progress. */
   #transferEndTime = -Infinity;
   /** That of the first probe since the owner was last reported alive. */
@@ -242,14 +241,21 @@ export class Signalling {
     this.#dialTime = performance.now();
     this.#redialTime = Infinity;
     /** @type {GatewayConnection} */
-    const connection = { socket, url, dialTime: this.#dialTime, hasMessage: false, silenceTimer: new SilenceTimer() };
+    const connection = {
+      socket,
+      url,
+      dialTime: this.#dialTime,
+      hasMessage: false,
+      fragmentTime: -Infinity,
+      silenceTimer: new SilenceTimer(),
+    };
     this.#connections.push(connection);
     socket.onopen = () => this.#startConnection(connection, attempt);
     let partialMessage = '';
     socket.onmessage = (event) => {
       /** @type {ServerMessage} */
       const message = JSON.parse(event.data);
-      if (message.fragment && connection === this.#joinedConnection) this.#fragmentTime = performance.now();
+      if (message.fragment) connection.fragmentTime = performance.now();
       partialMessage += message.fragment?.text ?? '';
       if (!message.fragment?.last) return this.#handleMessage(connection, message);
       const text = partialMessage;
@@ -386,7 +392,7 @@ export class Signalling {
     ).length;
     const mayDial = now - this.#dialTime >= DIAL_INTERVAL_MS * (1 + waitingCount) || now >= this.#redialTime;
     // Replies are late behind a large message on a slow link, and a further connection would restart that message.
-    const isBacklogged = this.isJoined && now - this.#fragmentTime < SILENCE_TIMEOUT_MS;
+    const isBacklogged = this.#connections.some(({ fragmentTime }) => now - fragmentTime < SILENCE_TIMEOUT_MS);
     if (!isBacklogged && mayDial) this.open();
   }
 
@@ -455,7 +461,10 @@ export class Signalling {
     const isJoined = connection === this.#joinedConnection;
     if (error && (error.fatal || !isJoined)) {
       this.#handleRefusal(connection, error);
-    } else if (!isJoined && performance.now() - connection.dialTime >= ATTACH_TIMEOUT_MS) {
+    } else if (
+      !isJoined &&
+      performance.now() - Math.max(connection.dialTime, connection.fragmentTime) >= ATTACH_TIMEOUT_MS
+    ) {
       const cause = new SteadycallError('unreachable', `no reply to the join for ${ATTACH_TIMEOUT_MS} ms`);
       this.#replaceConnection(connection, cause);
     } else if (isJoined || !this.isJoined) {

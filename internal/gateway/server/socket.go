@@ -118,8 +118,9 @@ type socket struct {
 
 // queuedWrite is a message, or a callback of RunWhenDrained.
 type queuedWrite struct {
-	message     []byte
-	handleDrain func()
+	message      []byte
+	isFragmented bool
+	handleDrain  func()
 }
 
 func (s *socket) readMessages(handle func(message []byte)) {
@@ -143,7 +144,14 @@ func (s *socket) readMessages(handle func(message []byte)) {
 }
 
 // Send implements gateway.Socket.
-func (s *socket) Send(message []byte) {
+func (s *socket) Send(message []byte) { s.enqueueMessage(queuedWrite{message: message}) }
+
+// SendFragments implements gateway.Socket.
+func (s *socket) SendFragments(message []byte) {
+	s.enqueueMessage(queuedWrite{message: message, isFragmented: true})
+}
+
+func (s *socket) enqueueMessage(write queuedWrite) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch {
@@ -151,8 +159,8 @@ func (s *socket) Send(message []byte) {
 	case s.queuedBytes > maxQueuedBytes:
 		s.abort()
 	default:
-		s.queue = append(s.queue, queuedWrite{message: message})
-		s.queuedBytes += len(message)
+		s.queue = append(s.queue, write)
+		s.queuedBytes += len(write.message)
 		s.startWriter()
 	}
 }
@@ -198,6 +206,9 @@ func (s *socket) writeQueue(isPooled bool) {
 		switch {
 		case next.handleDrain != nil:
 			s.conn.RunWhenDrained(func() { s.handler.post(next.handleDrain) })
+		case next.isFragmented:
+			go s.writeFragments(next.message)
+			return
 		case len(next.message) < minCompressedBytes:
 			if !s.writeFrame(appendFrame(make([]byte, 0, maxHeaderBytes+len(next.message)), next.message, false)) {
 				return
@@ -218,6 +229,16 @@ func (s *socket) writeQueue(isPooled bool) {
 			}
 		}
 	}
+}
+
+// writeFragments continues with the rest of the queue. No other client gets the same fragments, so they bypass the cache.
+func (s *socket) writeFragments(message []byte) {
+	for _, text := range gateway.EncodeFragments(message) {
+		if frame := (sharedFrame{message: text, isCompressed: s.hasCompression}); !s.writeFrame(frame.getBytes()) {
+			return
+		}
+	}
+	s.writeQueue(false)
 }
 
 // writeFrame aborts the connection if it fails.

@@ -28,6 +28,8 @@ func (c *echoConnection) HandleMessage(message []byte) {
 	switch string(message) {
 	case "close":
 		c.socket.Close()
+	case "fragments":
+		c.socket.SendFragments(bytes.Repeat([]byte("x"), 2*maxQueuedBytes))
 	case "flood":
 		chunk := make([]byte, 1<<20)
 		for range 100 {
@@ -123,6 +125,26 @@ func TestOversizedMessageIsTruncatedAndCloseFollowsTheQueue(t *testing.T) {
 		t.Errorf("expected a normal closure, actual %v", err)
 	}
 	server.waitForClose()
+}
+
+func TestFragmentsOfAMessageLargerThanTheQueueArriveInOrder(t *testing.T) {
+	server := startTestServer(t, 1)
+	//nolint:bodyclose // Dial owns the body.
+	client, _, err := websocket.Dial(server.ctx, server.url, &websocket.DialOptions{CompressionMode: websocket.CompressionNoContextTakeover})
+	server.requireNoError(err)
+	defer client.CloseNow()
+	server.exchangeMessage(client, []byte("fragments"), []byte("fragments"))
+	byteCount := 0
+	for isLast := false; !isLast; {
+		_, text, err := client.Read(server.ctx)
+		server.requireNoError(err)
+		message, err := protocol.DecodeServerMessage(text)
+		server.requireNoError(err)
+		byteCount, isLast = byteCount+len(message.Fragment.Text), message.Fragment.IsLast
+	}
+	if byteCount != 2*maxQueuedBytes {
+		t.Errorf("the fragments have %d bytes, expected %d", byteCount, 2*maxQueuedBytes)
+	}
 }
 
 func TestClientThatDoesNotReadAffectsNoOther(t *testing.T) {

@@ -252,6 +252,12 @@ func (s gatewaySocket) Send(text []byte) {
 	})
 }
 
+func (s gatewaySocket) SendFragments(message []byte) {
+	for _, text := range gateway.EncodeFragments(message) {
+		s.Send(text)
+	}
+}
+
 // RunWhenDrained does not wait, because a simulated signalling connection has no limit on its rate.
 func (s gatewaySocket) RunWhenDrained(callback func()) {
 	s.connection.socket.remote.instance.loop.RunAfter(0, callback)

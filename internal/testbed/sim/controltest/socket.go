@@ -110,6 +110,12 @@ func (g gatewaySocket) Send(text []byte) {
 	})
 }
 
+func (g gatewaySocket) SendFragments(message []byte) {
+	for _, text := range gateway.EncodeFragments(message) {
+		g.Send(text)
+	}
+}
+
 func (g gatewaySocket) RunWhenDrained(callback func()) {
 	s := g.client
 	s.cluster.Loop.RunAfter(max(0, s.drainTime.Sub(s.cluster.Loop.Now())), func() { s.instance.post(callback) })
