@@ -12,6 +12,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/cluster/storeclock"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
@@ -258,6 +259,8 @@ func (g *Guard) probeStore() {
 			g.writeRecord(observed.Record, next)
 		} else if observed.Record.ID == "" && g.tracker.GetWitness().ID == "" {
 			g.writeFirstRecord()
+		} else if observed.Record.isOutdated && g.tracker.IsCurrent() {
+			g.writeRecord(observed.Record, observed.Record)
 		} else {
 			g.finishProbe(nil)
 		}
@@ -275,10 +278,24 @@ func (g *Guard) finishProbe(err error) {
 	}
 }
 
+// writeRecord dates the upgrade if stored is an earlier program's. From then on such a program can neither read nor write.
 func (g *Guard) writeRecord(stored, next Record) {
-	g.config.Store.Execute(stored.NewReplacement(next), func(_ store.Result, err error) {
-		g.needsProbe = true
-		g.finishProbe(err)
+	write := func() {
+		g.config.Store.Execute(stored.NewReplacement(next), func(_ store.Result, err error) {
+			g.needsProbe = true
+			g.finishProbe(err)
+		})
+	}
+	if !stored.isOutdated {
+		write()
+		return
+	}
+	storeclock.ReadTime(g.config.Store, func(now storeclock.Time, err error) {
+		if next.UpgradeTime = now; err == nil {
+			write()
+		} else {
+			g.finishProbe(err)
+		}
 	})
 }
 

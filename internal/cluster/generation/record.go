@@ -15,6 +15,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/cluster/storeclock"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -46,9 +47,13 @@ type Record struct {
 	SurvivorWaitMillis int64 `json:"survivorWait,omitzero"`
 	// MinIssueMillis is the earliest issue time of an access token that joins. It replaces the lost revocations.
 	MinIssueMillis int64 `json:"minIssue,omitzero"`
+	// UpgradeTime is when this program first ran on a store of an earlier one, or 0.
+	UpgradeTime storeclock.Time `json:"upgradeTime,omitzero"`
 
 	// entry is where the record was read from.
 	entry store.Entry
+	// isOutdated means that entry has a format which earlier programs can read.
+	isOutdated bool
 }
 
 // DecodeRecord takes the result of a Get of schema.GenerationKey. An absent key is the zero Record.
@@ -56,7 +61,8 @@ func DecodeRecord(entries []store.Entry) (Record, error) {
 	if len(entries) == 0 {
 		return Record{}, nil
 	}
-	record, err := schema.Decode[Record](entries[0])
+	record, format, err := schema.DecodeWithFormat[Record](entries[0])
+	record.isOutdated = format < schema.LatestFormat
 	record.entry, record.StartRevision = entries[0], cmp.Or(record.StartRevision, entries[0].Revision)
 	return record, err
 }
@@ -103,7 +109,7 @@ func (r Record) NewReplacement(next Record) store.Transaction {
 	}
 	return store.Transaction{
 		If:   []store.Condition{r.newUnchangedCondition()},
-		Then: []store.Operation{schema.NewPut(schema.GenerationKey, next), mark},
+		Then: []store.Operation{{Kind: store.Put, Key: schema.GenerationKey, Value: schema.Encode(schema.LatestFormat, next)}, mark},
 	}
 }
 

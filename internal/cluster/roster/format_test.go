@@ -28,7 +28,7 @@ func putFirstFormatRoom(s *unreliableStore) {
 }
 
 func TestFirstFormatOpensWhole(t *testing.T) {
-	const expectedPrefix = `{"format":3,`
+	const expectedPrefix = `{"format":4,`
 	s := newUnreliableStore(1)
 	putFirstFormatRoom(s)
 	writer := s.claimRoom(t)

@@ -166,8 +166,11 @@ func parseHeader(entries []store.Entry) (Header, error) {
 	}
 	stored, format, err := schema.DecodeWithFormat[storedHeader](entries[0])
 	header := stored.toHeader()
-	if err == nil && format < schema.HeaderFormat {
+	if err == nil && format < schema.FirstCommittingFormat {
 		header.UpgradeVersion = header.Version
+	}
+	if err == nil && format < schema.HeaderFormat {
+		header.GraceVersion = header.Version
 	}
 	header.Encoded, header.Revision = string(entries[0].Value), entries[0].Revision
 	return header, err

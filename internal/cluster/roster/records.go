@@ -53,8 +53,10 @@ type Header struct {
 	RemovalExpiry storeclock.Time `json:"removalClockExpiry,omitzero"`
 	// CreationTime tells the room from an earlier one of the same name. An older program writes none.
 	CreationTime eventloop.WallTime `json:"creationTime,omitzero"`
-	// UpgradeVersion is the Version of the room's last header in an earlier format, or 0.
+	// UpgradeVersion is the Version of the room's last header before schema.FirstCommittingFormat, or 0.
 	UpgradeVersion uint64 `json:"upgradeVersion,omitzero"`
+	// GraceVersion is the Version of the room's last header in any earlier format, or 0.
+	GraceVersion uint64 `json:"graceVersion,omitzero"`
 	// UnreportedVersion is the first change whose webhooks may not have been delivered, or 0 if the
 	// owner sends none. The log keeps it and the later ones, whatever their age.
 	UnreportedVersion uint64 `json:"unreportedVersion,omitzero"`

@@ -9,7 +9,7 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-// This file interprets the data of releases without a store clock. That clock starts at 0 after their last write.
+// This file interprets the data of earlier releases. For those without a store clock, it starts at 0 after their last write.
 
 // UpgradeGracePeriod is how long the members of a room in an earlier format cannot time out. That upgrade
 // stops every node and gateway, and a client may not reach a new gateway until all have been replaced.
@@ -18,9 +18,9 @@ const UpgradeGracePeriod = 10 * time.Minute
 // maxIssuerSkew is the most by which a gateway accepts a token's issue time ahead of its own clock.
 const maxIssuerSkew = time.Minute
 
-// IsInUpgradeGrace reports whether the timeout of the member with id is suspended.
-func (w *Writer) IsInUpgradeGrace(id protocol.MemberID) bool {
-	return uint64(id) <= w.header.UpgradeVersion && w.Clock.GetLowerBound() < storeclock.Time(0).Add(UpgradeGracePeriod)
+// IsInUpgradeGrace reports whether the timeout of the member with id is suspended, after an upgrade at upgradeTime.
+func (w *Writer) IsInUpgradeGrace(id protocol.MemberID, upgradeTime storeclock.Time) bool {
+	return uint64(id) <= w.header.GraceVersion && w.Clock.GetLowerBound() < upgradeTime.Add(UpgradeGracePeriod)
 }
 
 // parseRemoval gives a Removal that expires by the wall clock its whole lifetime again, since no clock proves how much has passed.

@@ -143,9 +143,9 @@ func TestLogKeepsIdempotencyKeysForRetention(t *testing.T) {
 
 func TestLaterFormatVersionIsRefused(t *testing.T) {
 	s := newUnreliableStore(1)
-	s.database.Apply(store.Transaction{Then: []store.Operation{{Kind: store.Put, Key: schema.GetHeaderKey(room), Value: []byte(`{"format":4}`)}}})
-	if _, err := ParseCommitted(s.database.Apply(NewReadTransaction(room))); err == nil || !strings.Contains(err.Error(), "format version is 4") {
-		t.Fatalf("error is %v, expected it to name format version 4", err)
+	s.database.Apply(store.Transaction{Then: []store.Operation{{Kind: store.Put, Key: schema.GetHeaderKey(room), Value: []byte(`{"format":5}`)}}})
+	if _, err := ParseCommitted(s.database.Apply(NewReadTransaction(room))); err == nil || !strings.Contains(err.Error(), "format version is 5") {
+		t.Fatalf("error is %v, expected it to name format version 5", err)
 	}
 }
 

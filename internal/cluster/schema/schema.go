@@ -18,9 +18,12 @@ import (
 const (
 	BaseFormat = 1
 	// HeaderFormat is that of a room's header. In format 1 a room's member keys were current, and since
-	// format 2 they lag behind its log. Format 3 excludes the writers that confirm a request without a commit.
-	HeaderFormat = 3
-	// LatestFormat is the highest that this program reads.
+	// format 2 they lag behind its log. Format 3 excludes the writers that confirm a request without a commit,
+	// and format 4 those that do not store a meeting's end and restrictions.
+	HeaderFormat = 4
+	// FirstCommittingFormat is the earliest of a header whose writers commit each request that they confirm.
+	FirstCommittingFormat = 3
+	// LatestFormat is the highest that this program reads. The generation's record has it, so that no earlier program uses the store.
 	LatestFormat = HeaderFormat
 )
 

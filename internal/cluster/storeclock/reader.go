@@ -36,11 +36,7 @@ func (r *Reader) Start() { r.readClock() }
 
 func (r *Reader) readClock() {
 	requestTime, lossCount := r.loop.Now(), r.lossCount
-	r.store.Execute(store.Transaction{Then: []store.Operation{getClock}}, func(result store.Result, err error) {
-		var storedTime Time
-		if err == nil {
-			storedTime, err = parseTime(result.Entries[0])
-		}
+	ReadTime(r.store, func(storedTime Time, err error) {
 		if err == nil && lossCount == r.lossCount {
 			r.storedTime, r.requestTime, r.lowerBound = storedTime, requestTime, storedTime
 		}

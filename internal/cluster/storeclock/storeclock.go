@@ -32,6 +32,17 @@ func parseTime(entries []store.Entry) (Time, error) {
 	return schema.Decode[Time](entries[0])
 }
 
+// ReadTime passes the clock's value in source to done.
+func ReadTime(source store.Store, done func(Time, error)) {
+	source.Execute(store.Transaction{Then: []store.Operation{getClock}}, func(result store.Result, err error) {
+		if err != nil {
+			done(0, err)
+		} else {
+			done(parseTime(result.Entries[0]))
+		}
+	})
+}
+
 // advancer is one gateway's part in advancing the clock.
 type advancer struct {
 	loop  *eventloop.Loop

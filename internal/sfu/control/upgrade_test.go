@@ -1,11 +1,12 @@
 package control_test
 
 import (
-	"bytes"
+	"encoding/json"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/generation"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
@@ -14,7 +15,51 @@ import (
 
 func TestMemberTimeoutsWaitAfterAnUpgrade(t *testing.T) {
 	t.Parallel()
+	t.Run("without a store clock", func(t *testing.T) {
+		t.Parallel()
+		checkUpgradeGrace(t, 0, func(c *controltest.Cluster) {
+			setFormat(t, c, schema.GetHeaderKey(room), 2)
+			c.Database.Apply(store.Transaction{Then: []store.Operation{{Kind: store.Delete, Key: schema.ClockKey}}})
+		})
+	})
+	t.Run("with an old store clock", func(t *testing.T) {
+		t.Parallel()
+		checkUpgradeGrace(t, roster.UpgradeGracePeriod, func(c *controltest.Cluster) {
+			setFormat(t, c, schema.GetHeaderKey(room), 3)
+			setFormat(t, c, schema.GenerationKey, schema.BaseFormat)
+		})
+	})
+}
+
+func readEntry(c *controltest.Cluster, key string) store.Entry {
+	return c.Database.Apply(store.Transaction{Then: []store.Operation{{Kind: store.Get, Key: key}}}).Entries[0][0]
+}
+
+func setFormat(t *testing.T, c *controltest.Cluster, key string, format int) {
+	t.Helper()
+	record, err := schema.Decode[json.RawMessage](readEntry(c, key))
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Database.Apply(store.Transaction{Then: []store.Operation{{Kind: store.Put, Key: key, Value: schema.Encode(format, record)}}})
+}
+
+func TestUpgradeMakesTheGenerationUnreadableForEarlierPrograms(t *testing.T) {
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
+	setFormat(t, c, schema.GenerationKey, schema.BaseFormat)
+	before, _ := generation.DecodeRecord([]store.Entry{readEntry(c, schema.GenerationKey)})
+	c.Loop.RunFor(time.Second)
+	after, format, err := schema.DecodeWithFormat[generation.Record](readEntry(c, schema.GenerationKey))
+	if err != nil || format <= 3 || after.ID != before.ID || after.StartRevision != before.StartRevision {
+		t.Errorf("the record is %+v in format %d, with error %v; expected %+v in a format above 3", after, format, err, before)
+	}
+}
+
+// checkUpgradeGrace calls downgrade on the store of a stopped cluster that has run for age.
+func checkUpgradeGrace(t *testing.T, age time.Duration, downgrade func(*controltest.Cluster)) {
+	c := controltest.New(t, controltest.Options{})
+	c.Loop.RunFor(age)
 	clients := c.StartRoom(room, 2)
 	processes := slices.Concat(c.Nodes, c.Gateways)
 	for _, p := range processes {
@@ -22,10 +67,7 @@ func TestMemberTimeoutsWaitAfterAnUpgrade(t *testing.T) {
 	}
 	clients[1].IsOffline = true
 	c.Loop.RunFor(time.Minute)
-	header := c.Database.Apply(roster.NewReadTransaction(room)).Entries[0][0].Value
-	earlierHeader := bytes.Replace(header, []byte(`{"format":3,`), []byte(`{"format":2,`), 1)
-	c.Database.Apply(store.Transaction{Then: []store.Operation{{Kind: store.Put, Key: schema.GetHeaderKey(room), Value: earlierHeader}}})
-	c.Database.Apply(store.Transaction{Then: []store.Operation{{Kind: store.Delete, Key: schema.ClockKey}}})
+	downgrade(c)
 	for _, p := range processes {
 		p.Restart()
 	}

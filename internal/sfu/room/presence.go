@@ -43,7 +43,7 @@ func (m *Member) updateAbsence() (isOverdue bool) {
 	}
 	r.service.config.SettleOutage()
 	m.setAbsence(now.Sub(m.presenceTime))
-	return m.state.AbsenceDuration > MemberTimeout && (r.writer == nil || !r.writer.IsInUpgradeGrace(m.state.Record.ID))
+	return m.state.AbsenceDuration > MemberTimeout && (r.writer == nil || !r.writer.IsInUpgradeGrace(m.state.Record.ID, r.service.config.GetGeneration().UpgradeTime))
 }
 
 // mayAwaitLostGateway reports whether the member has no media, and its last gateway has fallen silent or exited
