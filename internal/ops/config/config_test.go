@@ -95,6 +95,18 @@ func TestErrorsNameTheKeyAndLine(t *testing.T) {
 	checkError(t, err, `STEADYCALL_SFU_WROKERS: unknown key "sfu.wrokers"`)
 }
 
+func TestVariableOfAKeyInNoKnownSectionIsRefused(t *testing.T) {
+	for name, expected := range map[string]string{
+		"EXPECTS_DATA": "STORE_EXPECTS_DATA", "STORAGE_EXPECTS_DATA": "STORE_EXPECTS_DATA", "ZONE": "NODE_ZONE", "WEBHOOKS_URL": "WEBHOOK_URL",
+	} {
+		_, err := loadText(t, "", EnvironmentPrefix+name+"=1")
+		checkError(t, err, EnvironmentPrefix+name+" names no section; expected "+EnvironmentPrefix+expected)
+	}
+	if _, err := loadText(t, "", "STEADYCALL_URL=x", "STEADYCALL_CONFIG=x", "STEADYCALL_ADMIN_TOKEN=x", "STEADYCALL_SERVICE_HOST=x"); err != nil {
+		t.Errorf("variables that are no keys: expected no error, actual %v", err)
+	}
+}
+
 func TestNoRoleIsValidWithoutSecretsOrAddress(t *testing.T) {
 	config, err := loadText(t, "store: {endpoints: [a:1]}")
 	if err != nil {

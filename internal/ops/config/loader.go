@@ -88,7 +88,13 @@ func (l *Loader) applyEnvironment(environment []string) error {
 		name, value, _ := strings.Cut(variable, "=")
 		suffix, hasPrefix := strings.CutPrefix(name, EnvironmentPrefix)
 		section, field, _ := strings.Cut(strings.ToLower(suffix), "_")
-		if !hasPrefix || len(l.listKeys(section)) == 0 {
+		if !hasPrefix || suffix == "URL" {
+			continue
+		}
+		if len(l.listKeys(section)) == 0 {
+			if keys := l.listKeysEnding(suffix); len(keys) > 0 {
+				return fmt.Errorf("environment variable %s names no section; expected %s", name, strings.Join(keys, " or "))
+			}
 			continue
 		}
 		setting, err := l.findSetting(section, field)
@@ -120,6 +126,19 @@ func (l *Loader) listKeys(section string) []string {
 		}
 	})
 	return fields
+}
+
+// listKeysEnding returns the variables of the keys with which suffix ends, apart from their section.
+// Any other variable without a section may be a script's own.
+func (l *Loader) listKeysEnding(suffix string) []string {
+	var names []string
+	l.settings.VisitAll(func(setting *pflag.Flag) {
+		section, field, _ := strings.Cut(strings.ToUpper(getKey(setting)), ".")
+		if strings.HasSuffix("_"+suffix, "_"+field) {
+			names = append(names, EnvironmentPrefix+section+"_"+field)
+		}
+	})
+	return names
 }
 
 func getKey(setting *pflag.Flag) string { return strings.ReplaceAll(setting.Name, "-", "_") }
