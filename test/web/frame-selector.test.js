@@ -42,3 +42,20 @@ for (const vector of vectors) {
     assert.equal(shown.sharp.length + shown.fallback.length + discardedCount, frames.length);
   });
 }
+
+test(
+  'a sharp stream that plays 1.5 s behind its fallback is shown',
+  { todo: 'a fallback frame waits for at most 1 s' },
+  () => {
+    let shownStream = '';
+    const selector = new FrameSelector(
+      ({ stream }) => (shownStream = stream),
+      () => {},
+    );
+    for (let now = 0; now < 10_000; now += 100) {
+      selector.handleFrame({ stream: 'fallback', captureTime: now, arrivalTime: now });
+      selector.handleFrame({ stream: 'sharp', captureTime: now - 1500, arrivalTime: now });
+    }
+    assert.equal(shownStream, 'sharp');
+  },
+);
