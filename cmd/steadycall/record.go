@@ -36,6 +36,7 @@ func newRecordCommand() *cobra.Command {
 	flags.IntVar(&config.MaxRoomCount, "max-rooms", defaultMaxRecordedRooms, "Most rooms to record at once. Further starts need another recorder.")
 	options := adminOptions{source: addConfigFlags(command, "secrets.token_key_files")}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		ignoreClosedLog()
 		if config.MaxRoomCount < 1 || config.MaxRoomCount > 1000 {
 			return fmt.Errorf("--max-rooms is %d, expected 1 to 1000", config.MaxRoomCount)
 		}

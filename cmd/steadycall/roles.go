@@ -4,6 +4,8 @@ import (
 	"context"
 	"io"
 	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -21,6 +23,7 @@ func newRoleCommand(name config.Role, summary string, run func(context.Context, 
 	source := addConfigFlags(command, visiblePrefixes...)
 	exitsWithStdin := command.Flags().Bool(devcluster.SupervisedFlag, false, "Exit at once when standard input ends.")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		ignoreClosedLog()
 		if *exitsWithStdin {
 			go func() {
 				_, _ = io.Copy(io.Discard, os.Stdin)
@@ -40,3 +43,6 @@ func newRoleCommand(name config.Role, summary string, run func(context.Context, 
 	}
 	return command
 }
+
+// ignoreClosedLog keeps a server running when the reader of its standard error has ended. Go would exit at the next line.
+func ignoreClosedLog() { signal.Ignore(syscall.SIGPIPE) }

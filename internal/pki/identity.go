@@ -66,7 +66,7 @@ func LoadIdentity(files Files) (*Identity, error) {
 func LoadRoleIdentity(directory string, role config.Role) (*Identity, error) {
 	identity, err := LoadIdentity(GetFiles(directory, role))
 	if err == nil {
-		err = checkAuthorityFile(identity.Files.CA)
+		_, err = readAuthorityFile(identity.Files.CA)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("secrets.tls_directory: %w", err)
@@ -89,7 +89,11 @@ func LoadRoleIdentity(directory string, role config.Role) (*Identity, error) {
 }
 
 func getChainExpiry(chain []*x509.Certificate) time.Time {
-	return slices.MinFunc(chain, func(first, second *x509.Certificate) int { return first.NotAfter.Compare(second.NotAfter) }).NotAfter
+	return slices.MinFunc(chain, compareExpiries).NotAfter
+}
+
+func compareExpiries(first, second *x509.Certificate) int {
+	return first.NotAfter.Compare(second.NotAfter)
 }
 
 // GetExpiry returns the end of the certificate's validity. For a role's identity, that includes its authority's.
@@ -130,21 +134,49 @@ func (i *Identity) NewStoreTLSConfig() *tls.Config {
 	return tlsConfig
 }
 
-// LoadStoreClientTLSConfig returns the configuration with which role connects to store.endpoints.
-func LoadStoreClientTLSConfig(settings *config.Config, role config.Role) (*tls.Config, error) {
+// LoadStoreClientTLSConfig returns the configuration with which role connects to store.endpoints, and when that expires.
+func LoadStoreClientTLSConfig(settings *config.Config, role config.Role) (*tls.Config, time.Time, error) {
 	store := &settings.Store
 	if store.ExternalCAFile == "" {
 		identity, err := LoadRoleIdentity(settings.Secrets.TLSDirectory, role)
 		if err != nil {
-			return nil, err
+			return nil, time.Time{}, err
 		}
-		return identity.NewStoreTLSConfig(), nil
+		return identity.NewStoreTLSConfig(), identity.expiry, nil
 	}
-	external, err := LoadIdentity(Files{CA: store.ExternalCAFile, Certificate: store.ExternalCertFile, Key: store.ExternalKeyFile})
+	external, err := loadExternalIdentity(Files{CA: store.ExternalCAFile, Certificate: store.ExternalCertFile, Key: store.ExternalKeyFile})
 	if err != nil {
-		return nil, fmt.Errorf("external etcd cluster: %w", err)
+		return nil, time.Time{}, fmt.Errorf("external etcd cluster: %w", err)
 	}
-	return &tls.Config{Certificates: []tls.Certificate{external.certificate}, RootCAs: external.authorities}, nil
+	return &tls.Config{Certificates: []tls.Certificate{external.certificate}, RootCAs: external.authorities}, external.expiry, nil
+}
+
+// loadExternalIdentity dates the identity by the authorities that have signed it. The cluster may trust another for its
+// clients than files.CA, whose last expiry then counts.
+func loadExternalIdentity(files Files) (*Identity, error) {
+	identity, err := LoadIdentity(files)
+	if err != nil {
+		return nil, err
+	}
+	authorities, err := readAuthorityFile(files.CA)
+	if err != nil {
+		return nil, err
+	}
+	chain, err := x509.ParseCertificates(slices.Concat(identity.certificate.Certificate...))
+	if err != nil {
+		return nil, err
+	}
+	isUnrelated := func(authority *x509.Certificate) bool {
+		return chain[len(chain)-1].CheckSignatureFrom(authority) != nil
+	}
+	if signers := slices.DeleteFunc(slices.Clone(authorities), isUnrelated); len(signers) > 0 {
+		authorities = signers
+	}
+	identity.expiry = getChainExpiry(append(chain, slices.MaxFunc(authorities, compareExpiries)))
+	if time.Now().After(identity.expiry) {
+		return nil, fmt.Errorf("%s or its authority in %s has expired at %s", files.Certificate, files.CA, identity.expiry.Format(time.RFC3339))
+	}
+	return identity, nil
 }
 
 // LoadPublicTLSConfig returns the configuration of a listener for clients, or nil if certificateFile is empty.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 
 	"github.com/curvato/steadycall/internal/cluster/mesh"
 	"github.com/curvato/steadycall/internal/cluster/store/etcdstore"
@@ -29,7 +30,7 @@ type Peer struct {
 
 // OpenStore returns role's client of store.endpoints, whose callbacks go to post.
 func OpenStore(settings *config.Config, role config.Role, post func(callback func()), logger *slog.Logger) (*etcdstore.Client, error) {
-	tlsConfig, err := pki.LoadStoreClientTLSConfig(settings, role)
+	tlsConfig, _, err := pki.LoadStoreClientTLSConfig(settings, role)
 	if err != nil {
 		return nil, err
 	}
@@ -39,9 +40,10 @@ func OpenStore(settings *config.Config, role config.Role, post func(callback fun
 // OpenPeer returns a Peer whose loop is not yet running.
 func (p *Process) OpenPeer(listenAddress, advertisedAddress string) (*Peer, error) {
 	// Peers trust the address that a process claims, so a second process with it would displace the first.
+	errDuplicate := fmt.Errorf("%[1]s.cluster_advertise: another process of this cluster answers at %[2]s; give each its own node.ip, %[1]s.cluster_listen or %[1]s.cluster_advertise",
+		p.Role, advertisedAddress)
 	if mesh.IsAddressServed(advertisedAddress, p.Identity.NewTLSConfig()) {
-		return nil, fmt.Errorf("%[1]s.cluster_advertise: another process of this cluster answers at %[2]s; give each its own node.ip, %[1]s.cluster_listen or %[1]s.cluster_advertise",
-			p.Role, advertisedAddress)
+		return nil, errDuplicate
 	}
 	runner := eventloop.NewRunner()
 	network, err := mesh.Listen(mesh.Config{
@@ -55,6 +57,12 @@ func (p *Process) OpenPeer(listenAddress, advertisedAddress string) (*Peer, erro
 	if err != nil {
 		return nil, errors.Join(err, network.Close())
 	}
+	// The rightful process may start later. An orderly exit would retire its address, so this one exits as in a crash.
+	go network.WatchOwnAddress(p.Identity.NewTLSConfig(), func() {
+		p.Logger.Error("exiting", "error", errDuplicate)
+		p.FlushLog()
+		os.Exit(1)
+	})
 	return &Peer{Runner: runner, Mesh: network, Store: store, Random: csprng.New(), stopLoop: func() {}}, nil
 }
 

@@ -44,7 +44,8 @@ type Process struct {
 	// FlushLog writes the queued log lines before an exit.
 	FlushLog func()
 
-	storeTLS *tls.Config
+	// storeExpiry is that of the store client's certificate, which with an external etcd is one of its own.
+	storeExpiry time.Time
 }
 
 // LoadProcess validates settings for role and reads the secrets.
@@ -61,7 +62,7 @@ func LoadProcess(role config.Role, settings *config.Config) (*Process, error) {
 		return nil, err
 	}
 	process := &Process{Role: role, Config: settings, Identity: identity, Keyring: keyring}
-	if process.storeTLS, err = pki.LoadStoreClientTLSConfig(settings, role); err != nil {
+	if _, process.storeExpiry, err = pki.LoadStoreClientTLSConfig(settings, role); err != nil {
 		return nil, err
 	}
 	switch role {
@@ -123,9 +124,8 @@ func (p *Process) ServeMonitoring(address string, source monitoring.Source) (*ht
 		if p.PublicTLS != nil {
 			status.PublicCertificateExpiry = p.PublicTLS.Certificates[0].Leaf.NotAfter
 		}
-		// With an external etcd, this is a certificate of its own.
-		if expiry := p.storeTLS.Certificates[0].Leaf.NotAfter; expiry.Before(status.CertificateExpiry) {
-			status.CertificateExpiry = expiry
+		if p.storeExpiry.Before(status.CertificateExpiry) {
+			status.CertificateExpiry = p.storeExpiry
 		}
 		return status, err
 	}, p.Keyring))

@@ -165,6 +165,18 @@ func TestCertificateExpiresWithItsAuthority(t *testing.T) {
 	}
 }
 
+func TestExternalStoreCertificateExpiresWithItsAuthority(t *testing.T) {
+	s, external := newOperatorSecrets(t), newOperatorSecrets(t)
+	var settings config.Config
+	settings.Store.ExternalCAFile, settings.Store.ExternalCertFile, settings.Store.ExternalKeyFile = external.getPath("ca.crt"), external.getPath("sfu.crt"), external.getPath("sfu.key")
+	if _, actual, err := pki.LoadStoreClientTLSConfig(&settings, config.RoleSFU); err != nil || !actual.Equal(external.authority.NotAfter) {
+		t.Errorf("expected %v, actual %v with error %v", external.authority.NotAfter, actual, err)
+	}
+	external.issueCertificate("sfu", func(c *x509.Certificate) { c.NotAfter = time.Now().Add(-time.Hour) })
+	expectCommandFailure(t, "has expired", s.getArguments("sfu", "--store.external-ca-file="+external.getPath("ca.crt"),
+		"--store.external-cert-file="+external.getPath("sfu.crt"), "--store.external-key-file="+external.getPath("sfu.key"))...)
+}
+
 func TestPrintedConfigurationLoadsFromAnotherDirectory(t *testing.T) {
 	s := newOperatorSecrets(t)
 	text := "node: {ip: 127.0.0.1}\nstore: {endpoints: ['127.0.0.1:7870']}\nsfu: {workers: 3}\nsecrets: {tls_directory: ., token_key_files: [token.key]}\n"

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -29,6 +30,30 @@ func TestProcessRefusesTheAddressOfARunningOne(t *testing.T) {
 		if expected := "another process of this cluster answers at " + running.Address; err == nil || !strings.Contains(string(output), expected) {
 			t.Errorf("%s: expected a failure with %q, actual %v: %s", role, expected, err, output)
 		}
+	}
+}
+
+func TestProcessExitsWhenAnotherStartsAtItsAddress(t *testing.T) {
+	secrets := newOperatorSecrets(t)
+	getIP := func(index int) string {
+		return fmt.Sprintf("127.%d.%d.%d", 78+index, os.Getpid()>>7&0xff, os.Getpid()&0x7f+1)
+	}
+	startGateway := func(ip string, log io.Writer) chan error {
+		arguments := secrets.getArguments("gateway", "--node.ip="+getIP(0), "--store.endpoints="+ip+":7870", "--gateway.cluster-advertise="+getIP(0)+":7881",
+			"--gateway.listen="+ip+":7880", "--gateway.cluster-listen="+ip+":7881", "--gateway.monitoring-listen="+ip+":7889")
+		command, exited := exec.CommandContext(t.Context(), executable, arguments[1:]...), make(chan error, 1)
+		command.Stderr = log
+		requireNoError(t, command.Start())
+		go func() { exited <- command.Wait() }()
+		waitUntil(t, "the gateway to be healthy", func() bool { return isGatewayHealthy(ip) })
+		return exited
+	}
+	var log strings.Builder
+	duplicate := startGateway(getIP(1), &log)
+	rightful := startGateway(getIP(0), io.Discard)
+	waitUntil(t, "the duplicate to exit", func() bool { return len(duplicate) > 0 })
+	if expected := "another process of this cluster answers at"; <-duplicate == nil || !strings.Contains(log.String(), expected) || len(rightful) > 0 {
+		t.Errorf("expected only the duplicate to fail, with %q; actual log: %s", expected, log.String())
 	}
 }
 

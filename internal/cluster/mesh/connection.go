@@ -113,7 +113,7 @@ func (c *connection) accept(socket net.Conn) (string, error) {
 	defer timeout.Stop()
 	first, err := c.readFrame()
 	if err == nil && first.IsProbe {
-		err = c.answerProbe()
+		err = c.answerProbe(first)
 	}
 	// A probe needs no version. A dialler that has noticed the mismatch sends no valid frame.
 	if state := c.socket.ConnectionState(); !first.IsProbe && state.HandshakeComplete && (err == nil || state.NegotiatedProtocol != "") {

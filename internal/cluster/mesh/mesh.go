@@ -224,7 +224,7 @@ func (m *Mesh) serveAccepted(socket net.Conn) {
 	accepted := newConnection(m)
 	address, err := accepted.accept(socket)
 	if err != nil {
-		if !errors.Is(err, errVersionMismatch) {
+		if !errors.Is(err, errVersionMismatch) && !errors.Is(err, errOwnProbe) {
 			m.config.Logger.Warn("refused a cluster connection", "remote", socket.RemoteAddr().String(), "error", err)
 		}
 		return
