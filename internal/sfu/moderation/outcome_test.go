@@ -90,7 +90,7 @@ func TestGatewayRepeatsNoRequestAfterALongPause(t *testing.T) {
 	paused.Run(func() {
 		paused.Gateway.RunCommand(room, command{Action: protocol.ActionLock}, func(wire.Enforcement, *protocol.Error) {})
 	})
-	m.WaitUntil(time.Second, "the lock is stored", func() bool { return m.ReadRoster(room).RoomState.IsLocked })
+	m.waitForNextChange(m.ReadHeader(room).Version)
 	paused.SetPaused(true)
 	m.killOwner()
 	m.runHostCommands(command{Action: protocol.ActionUnlock})

@@ -23,6 +23,16 @@ func (m *meeting) dropStandby() {
 	m.Loop.RunFor(2 * time.Second)
 }
 
+// waitForNextChange returns once the store has a change after version, and before the owner learns that.
+func (m *meeting) waitForNextChange(version uint64) {
+	for range 10_000 {
+		if m.Loop.RunFor(100 * time.Microsecond); m.ReadHeader(room).Version > version {
+			return
+		}
+	}
+	m.t.Fatalf("the version is still %d after 1s, expected a later one", version)
+}
+
 // callAPI runs sent through the server API. A pending result has controltest.CodePending.
 func (m *meeting) callAPI(sent command) (code protocol.ErrorCode) {
 	isDone, process := false, m.Gateways[0]
@@ -113,7 +123,7 @@ func TestNextOwnerCompletesAPartlyStoredMuteAll(t *testing.T) {
 	owner, _ := m.GetRoles(room)
 	process, startVersion := m.Gateways[0], m.ReadHeader(room).Version
 	process.Run(func() { process.Gateway.MuteAll(room, microphone, func(wire.Enforcement, *protocol.Error) {}) })
-	m.WaitUntil(time.Second, "a part is stored", func() bool { return m.ReadHeader(room).Version > startVersion })
+	m.waitForNextChange(startVersion)
 	process.Kill()
 	owner.Kill()
 	m.Loop.RunFor(5 * time.Second)
