@@ -257,10 +257,10 @@ func (g *Guard) probeStore() {
 			g.writeRecord(observed.Record, next)
 		} else if next, isNeeded := g.tracker.PlanVerification(observed); isNeeded {
 			g.writeRecord(observed.Record, next)
-		} else if observed.Record.ID == "" && g.tracker.GetWitness().ID == "" {
+		} else if stored := observed.Record; stored.isOutdated && g.tracker.IsCurrent() {
+			g.writeRecord(stored, stored)
+		} else if stored.ID == "" && g.tracker.GetWitness().ID == "" {
 			g.writeFirstRecord()
-		} else if observed.Record.isOutdated && g.tracker.IsCurrent() {
-			g.writeRecord(observed.Record, observed.Record)
 		} else {
 			g.finishProbe(nil)
 		}
