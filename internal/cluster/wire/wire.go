@@ -49,6 +49,8 @@ type Envelope struct {
 
 	Replication    *Replication
 	ReplicationAck *ReplicationAck
+	WindowProbe    *WindowProbe
+	WindowReply    *WindowProbe
 	StandbyPath    *StandbyPath
 	Dismissal      *Dismissal
 	DismissalAck   *DismissalAck
@@ -71,9 +73,11 @@ type Envelope struct {
 	AdminReply   *AdminReply
 }
 
-// IsUrgent reports whether the sender takes a late answer for a failure. Such a message
+// IsUrgent reports whether the sender takes a late answer for a failure of the peer or the network. Such a message
 // may overtake the others that wait for a busy receiver, so that a backlog does not look like a hang.
-func (e *Envelope) IsUrgent() bool { return e.Heartbeat != nil || e.Query != nil }
+func (e *Envelope) IsUrgent() bool {
+	return e.Heartbeat != nil || e.Query != nil || e.WindowProbe != nil
+}
 
 // Network sends messages to other processes, named by their advertised cluster address.
 type Network interface {

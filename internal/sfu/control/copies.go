@@ -1,6 +1,8 @@
 package control
 
 import (
+	"cmp"
+
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 )
@@ -8,7 +10,8 @@ import (
 // resolveRecreation handles a Replication of a room that was created twice, around a loss of the store that no reachable process knew of.
 // Epochs do not order the two, so the earlier one gives way. It reports whether message is of that one.
 func (n *Node) resolveRecreation(message *wire.Replication) (isSuperseded bool) {
-	if message.Roster == nil {
+	delta := cmp.Or(message.Roster, message.RosterPage)
+	if delta == nil {
 		return false
 	}
 	var known roster.Header
@@ -18,10 +21,10 @@ func (n *Node) resolveRecreation(message *wire.Replication) (isSuperseded bool) 
 	} else if copied := n.archive.GetCopy(message.Room); copied != nil && (r != nil || standby != nil) {
 		known = copied.Header
 	}
-	if !known.IsOtherRoom(message.Roster.Header) {
+	if !known.IsOtherRoom(delta.Header) {
 		return false
 	}
-	if !known.Precedes(message.Roster.Header) {
+	if !known.Precedes(delta.Header) {
 		return true
 	}
 	if r != nil {

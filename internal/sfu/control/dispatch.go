@@ -77,6 +77,10 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 		n.history.AddCopies(envelope.EndedCalls...)
 	case envelope.ReplicationAck != nil:
 		n.handleReplicationAck(envelope.ReplicationAck)
+	case envelope.WindowProbe != nil:
+		n.send(address, &wire.Envelope{WindowReply: envelope.WindowProbe})
+	case envelope.WindowReply != nil:
+		n.peers.HandleWindowReply(address, envelope.WindowReply)
 	case envelope.StandbyPath != nil:
 		n.handleStandbyPath(envelope.StandbyPath)
 	case envelope.Dismissal != nil:

@@ -30,8 +30,11 @@ func (n *Node) handleReplication(address string, message *wire.Replication) {
 	if n.resolveRecreation(message) {
 		return
 	}
-	n.archiveDelta(message)
 	key := mediaplane.RoomKey{Name: message.Room, Epoch: message.Standby.Epoch}
+	if s := n.getStandbyRoom(key); s != nil && s.owner == message.Owner {
+		message = s.replica.JoinRosterPages(message)
+	}
+	n.archiveDelta(message)
 	switch s := n.getStandbyRoom(key); {
 	case message.IsReleased:
 		if s != nil && s.owner.Address == address {

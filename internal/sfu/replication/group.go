@@ -8,6 +8,7 @@
 //   - A standby is released only after the commit that drops its grant, or when its Group closes.
 //   - A standby that the committed header has dropped is sent no further state.
 //   - At most one appointment of a Group waits for the store.
+//   - The content of all rooms' messages to one peer stays within that peer's sendWindow.
 //   - A Replica never goes back to an older roster version.
 //   - A payload counts as copied only when the incarnation in the standby's grant has acknowledged it.
 package replication
@@ -167,6 +168,10 @@ func (g *Group) listStagedLinks() []*Link {
 // MarkChanged schedules the replication of the member with id: at once if isUrgent, and otherwise with SendChanges.
 func (g *Group) MarkChanged(id protocol.MemberID, isUrgent bool) {
 	for _, link := range g.standbys {
+		if link.isTransferring && !isUrgent {
+			link.deferredIDs.Put(id, id)
+			continue
+		}
 		link.changedIDs.Put(id, id)
 		if isUrgent {
 			link.changeDueTime = 0

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/calls"
@@ -49,9 +48,18 @@ type Link struct {
 	// changeDueTime is when changedIDs must be sent to a standby of the second rank.
 	changeDueTime eventloop.Time
 	rosterCursor  roster.DeltaCursor
-	data          copyProgress
-	waiters       []ackWaiter
-	timer         *eventloop.Timer
+	// unsentRoster is the rest of a delta that takes several pages, or nil.
+	unsentRoster *roster.Delta
+	// isTransferring means that the latest message, sent at sendTime, was partial. The routine changes wait in
+	// deferredIDs meanwhile, so that the transfer ends on a connection that is slower than they occur.
+	isTransferring bool
+	sendTime       eventloop.Time
+	deferredIDs    sorted.Map[protocol.MemberID, protocol.MemberID]
+	// isWaiting means that the link has a turn in its peer's sendWindow.
+	isWaiting bool
+	data      copyProgress
+	waiters   []ackWaiter
+	timer     *eventloop.Timer
 }
 
 type ackWaiter struct {
@@ -131,6 +139,7 @@ func (l *Link) removePath(id protocol.MemberID) {
 
 func (l *Link) stop() {
 	l.timer.Stop()
+	l.isWaiting = false
 	l.data.isStopped = true
 	l.setLoad(0, 0)
 }
@@ -162,13 +171,29 @@ func (l *Link) sendMessage(message *wire.Replication) {
 }
 
 // SendChanges sends the next message. It tells the target of the Source's move to take over.
+// While the peer's window is full, the content waits for this link's turn.
 func (l *Link) SendChanges() {
-	g := l.group
 	l.timer.Stop()
+	window := l.group.peers.getWindow(l.Address)
+	switch {
+	case window.isOpen():
+		l.sendPage(window.getPageBytes())
+		window.runWaiting()
+	case l.needsSnapshot || l.group.loop.Now().Sub(l.sendTime) >= detector.ReplicationInterval/2:
+		// The standby must learn of a new owner at once, and its grant must not expire.
+		l.sendPage(0)
+	default:
+		window.addWaiting(l)
+	}
+}
+
+// sendPage sends one message with about maxBytes of content. A standby acknowledges only the last page of a transfer.
+func (l *Link) sendPage(maxBytes int) {
+	g := l.group
 	if l.isDeclined || l.IsDropped() || l.sequence > 0 && l.Peer.IsClosed {
 		return
 	}
-	l.sequence++
+	l.sequence, l.sendTime = l.sequence+1, g.loop.Now()
 	message, move := g.source.NewMessage(), g.source.GetMove()
 	message.Standby, message.Sequence, message.IsSnapshot = l.Grant, l.sequence, l.needsSnapshot
 	message.IsFirstRetiring = len(g.standbys) > 1 && g.standbys[0].IsRetiring()
@@ -178,57 +203,39 @@ func (l *Link) SendChanges() {
 		}
 	}
 	if l.needsSnapshot {
-		l.needsSnapshot, l.snapshotSequence = false, l.sequence
-		if g.listUndeliveredCalls != nil {
-			l.endedCalls = append(l.endedCalls, g.listUndeliveredCalls()...)
-		}
-		for member := range g.source.IterateMembers() {
-			l.changedIDs.Put(member.Record.ID, member.Record.ID)
-		}
+		l.startSnapshot()
 	}
-	if message.IsSnapshot || move.Target == l || !message.IsSecond() || g.loop.Now() >= l.changeDueTime {
-		l.takeChanges(message)
+	freeBytes := maxBytes
+	isCurrent := (maxBytes > 0 || message.IsSnapshot) && l.takeRosterPage(message, &freeBytes)
+	if move.Target == l || !message.IsSecond() || g.loop.Now() >= l.changeDueTime {
+		isCurrent = l.takeChanges(message, &freeBytes) && isCurrent
 	}
-	message.IsHandover = move.Target == l && !message.IsPartial
+	message.IsPartial, l.isTransferring = !isCurrent, !isCurrent
+	message.IsHandover = move.Target == l && isCurrent
 	message.IsHandoverOptional = message.IsHandover && move.IsOptional
-	l.takeRosterDelta(message)
 	message.IsAckOptional = message.IsPartial ||
 		l.ackedSequence >= l.snapshotSequence && len(l.waiters) == 0 && l.ackedVersion >= message.RosterVersion
 	l.sendMessage(message)
-}
-
-// takeChanges adds one step of changedIDs to message, and schedules the next. A standby acknowledges only the last.
-func (l *Link) takeChanges(message *wire.Replication) {
-	ids := l.changedIDs.TakeFirst(eventloop.StepSize)
-	message.Members = slices.Grow(message.Members, len(ids))
-	for _, id := range ids {
-		if member := l.group.source.GetMember(id); member != nil {
-			message.Members = append(message.Members, *member)
-		} else {
-			message.RemovedIDs = append(message.RemovedIDs, id)
-			l.removePath(id)
-		}
+	window := g.peers.getWindow(l.Address)
+	window.recordSent(maxBytes - freeBytes)
+	if !isCurrent {
+		window.addWaiting(l)
+		return
 	}
-	count := min(len(l.endedCalls), eventloop.StepSize)
-	if message.EndedCalls, l.endedCalls = l.endedCalls[:count:count], l.endedCalls[count:]; len(l.endedCalls) == 0 {
-		l.endedCalls = nil
-	}
-	l.changeDueTime = l.group.loop.Now().Add(secondStandbyInterval)
-	if message.IsPartial = l.changedIDs.GetCount() > 0; message.IsPartial {
-		l.changeDueTime = 0
-		l.timer.SetAfter(eventloop.StepDelay)
+	for _, id := range l.deferredIDs.TakeFirst(l.deferredIDs.GetCount()) {
+		l.changedIDs.Put(id, id)
 	}
 }
 
-// takeRosterDelta sets message.Roster to the committed state that the standby has not been sent.
-func (l *Link) takeRosterDelta(message *wire.Replication) {
-	if message.IsSnapshot {
-		l.rosterCursor = roster.DeltaCursor{}
+func (l *Link) startSnapshot() {
+	g := l.group
+	l.needsSnapshot, l.snapshotSequence, l.changeDueTime = false, l.sequence, 0
+	l.rosterCursor, l.unsentRoster = roster.DeltaCursor{}, nil
+	if g.listUndeliveredCalls != nil {
+		l.endedCalls = append(l.endedCalls, g.listUndeliveredCalls()...)
 	}
-	if writer := l.group.source.GetWriter(); writer != nil {
-		message.Roster = writer.TakeDelta(&l.rosterCursor)
-	} else if inherited := l.group.peers.config.GetArchivedCopy(message.Room); inherited != nil && message.IsSnapshot {
-		message.Roster = inherited.NewSnapshot()
+	for member := range g.source.IterateMembers() {
+		l.changedIDs.Put(member.Record.ID, member.Record.ID)
 	}
 }
 

@@ -70,6 +70,8 @@ type Peers struct {
 	remoteRegions map[string]string
 	// assignedCounts holds, by rank and address, the participants that each standby covers.
 	assignedCounts [wire.MaxStandbys]map[string]int
+	// windows is by address.
+	windows sorted.Map[string, *sendWindow]
 	// cutOffExpiryTimes holds, by address, the peers that reach no client of this node.
 	cutOffExpiryTimes map[string]eventloop.Time
 }
@@ -151,6 +153,7 @@ func (s *Peers) UpdateWatches(duties Duties) {
 			s.config.Monitor.Unwatch(peer.Address)
 		}
 	}
+	s.maintainWindows()
 }
 
 // chooseStandby returns the best live one of candidates for the rank after the standbys in earlier, or nil.

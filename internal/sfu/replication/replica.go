@@ -44,6 +44,8 @@ type Replica struct {
 	checkedPaths sorted.Map[protocol.MemberID, *wire.StandbyPath]
 	// unlistedIDs holds the members from before the latest snapshot that its parts have not listed yet.
 	unlistedIDs sorted.Map[protocol.MemberID, protocol.MemberID]
+	// rosterPages is the received part of a delta, or nil.
+	rosterPages *roster.Delta
 }
 
 // NewReplica returns an empty Replica for the grant with key. sendCommand reaches its worker, and sendPath its owner.
@@ -97,9 +99,13 @@ func (r *Replica) Apply(message *wire.Replication, now eventloop.Time) {
 		Sections: message.Sections, HintLifetime: message.HintLifetime, ReceiveTime: now, Mutes: message.Mutes,
 	}
 	if message.IsSnapshot {
+		r.rosterPages = nil
 		for id := range r.members.IterateKeys() {
 			r.unlistedIDs.Put(id, id)
 		}
+	}
+	if message.RosterPage != nil {
+		r.addRosterPage(message.RosterPage)
 	}
 	for _, id := range message.RemovedIDs {
 		r.removeMember(id)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
@@ -9,6 +10,8 @@ import (
 const (
 	// messageBytes is what a small message takes of a limited rate, with its TLS, TCP and IP headers.
 	messageBytes = 200
+	// recordBytes is the size of one entry of a roster or of its log.
+	recordBytes = 100
 	// minDescriptionBytes tells an offer from the other messages to a client.
 	minDescriptionBytes = 2 << 10
 	// compressedDescriptionBytes is the size of an offer or answer on the mesh.
@@ -35,6 +38,9 @@ func (s *simulation) estimateEnvelope(envelope *wire.Envelope) messageCost {
 	case envelope.Replication != nil:
 		memberCount := len(envelope.Replication.Members)
 		cost.byteCount += memberCount * messageBytes
+		if delta := cmp.Or(envelope.Replication.Roster, envelope.Replication.RosterPage); delta != nil {
+			cost.byteCount += (len(delta.Members) + len(delta.Log) + len(delta.OlderChanges)) * recordBytes
+		}
 		cost.handling += time.Duration(memberCount) * s.costs.MemberState
 	}
 	return cost

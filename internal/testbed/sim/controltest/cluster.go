@@ -74,6 +74,10 @@ type Cluster struct {
 	GetWebhookFailure func(event outbox.Event) (isRetryable bool, err error)
 	// GetExtraDelay, if it is set, returns the constant delay that is added to the path from source to target.
 	GetExtraDelay func(source, target *Process) time.Duration
+	// NodeLinkRate, unless it is 0, limits each direction between two nodes. It must not return to 0.
+	NodeLinkRate bwe.Bitrate
+	// GetStoreDelay, if it is set, returns the wait of a transaction in the store. One that times out still takes effect.
+	GetStoreDelay func(source *Process, transaction store.Transaction) time.Duration
 	// ObserveEnvelope, if it is set, sees each envelope when it is sent.
 	ObserveEnvelope func(source, target *Process, envelope *wire.Envelope)
 	// ObserveCallback, if it is set, gets the real time that each input of a process, or its due timers, have taken.

@@ -15,6 +15,8 @@ import (
 type path struct {
 	queue []func()
 	timer *eventloop.Timer
+	// link is used while Cluster.NodeLinkRate is set.
+	link slowLink
 }
 
 func (c *Cluster) getPath(source, target *Process) *path {
@@ -87,7 +89,7 @@ func (i *instance) Send(address string, envelope *wire.Envelope) {
 			receiver.handler.HandleEnvelope(source.Address, envelope)
 		}, envelope.IsUrgent()})
 	}
-	i.output = append(i.output, func() { i.connect(receiver, func() { c.enqueue(source, target, deliver) }) })
+	i.output = append(i.output, func() { i.connect(receiver, func() { c.transmit(source, target, envelope, deliver) }) })
 }
 
 // answerHeartbeat sends the interim reply, if one is due. Its cost delays the reply and the control loop.
@@ -103,10 +105,11 @@ func (i *instance) answerHeartbeat(sender *instance, heartbeat *wire.Heartbeat) 
 	const cost = envelopeCost + segmentCost
 	i.chargeCPUTime(cost)
 	c.Loop.RunAfter(i.getDuration(2*cost), func() {
-		c.enqueue(p, sender.process, func() {
+		envelope := &wire.Envelope{InterimReply: reply}
+		c.transmit(p, sender.process, envelope, func() {
 			sender.post(func() {
 				sender.chargeCPUTime(cost)
-				sender.handler.HandleEnvelope(p.Address, &wire.Envelope{InterimReply: reply})
+				sender.handler.HandleEnvelope(p.Address, envelope)
 			})
 		})
 	})
@@ -116,7 +119,11 @@ func (i *instance) answerHeartbeat(sender *instance, heartbeat *wire.Heartbeat) 
 func (i *instance) Execute(transaction store.Transaction, done func(store.Result, error)) {
 	p, c := i.process, i.process.cluster
 	timeout := i.loop.RunAfter(storeTimeout, func() { done(store.Result{}, fmt.Errorf("%w: timeout", store.ErrUnknownOutcome)) })
-	c.Loop.RunAfter(storeLatency, func() {
+	latency := storeLatency
+	if c.GetStoreDelay != nil {
+		latency += c.GetStoreDelay(p, transaction)
+	}
+	c.Loop.RunAfter(latency, func() {
 		if c.IsStoreDown || p.IsStoreBlocked || p.isOutboundBlocked {
 			return
 		}

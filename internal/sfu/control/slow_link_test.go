@@ -1,0 +1,95 @@
+package control_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/store/memstore"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/sfu/detector"
+	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
+)
+
+// standbyDrops counts the releases of standbys, by room.
+type standbyDrops map[string]int
+
+func (d standbyDrops) observeEnvelope(_, _ *process, envelope *wire.Envelope) {
+	if message := envelope.Replication; message != nil && message.IsReleased && message.Standby.Address != "" {
+		d[message.Room]++
+	}
+}
+
+// checkHeartbeatDelay fails the test if envelope answers a heartbeat that has taken half of a standby's timeout.
+func checkHeartbeatDelay(t *testing.T, c *cluster, envelope *wire.Envelope) {
+	t.Helper()
+	if reply := envelope.HeartbeatReply; reply != nil && c.Loop.Now().Sub(reply.SendTime) > detector.StandbyTimeout/2 {
+		t.Fatalf("a heartbeat took %s, expected at most %s", c.Loop.Now().Sub(reply.SendTime), detector.StandbyTimeout/2)
+	}
+}
+
+// startAudience returns once room has memberCount members without media.
+func startAudience(c *cluster, memberCount int) (clients []*client) {
+	for index := range memberCount {
+		member := c.NewClient(room)
+		member.Claims.Identity, member.Claims.Name = fmt.Sprintf("employee-%05d@example.com", index), fmt.Sprint("Employee number ", index)
+		member.Join.IsSignallingOnly, member.IgnoresRoster = true, true
+		clients = append(clients, member.Start())
+	}
+	c.WaitUntil(20*time.Second, "every member has joined", func() bool { return len(listAdmitted(clients)) == memberCount })
+	return clients
+}
+
+func TestSnapshotOfALargeRoomDelaysNoHeartbeatOnASlowLink(t *testing.T) {
+	t.Parallel()
+	const memberCount = 2000
+	c := controltest.New(t, controltest.Options{NodeCount: 5, MaxParticipants: 10 * memberCount})
+	calls := startPairs(c, "call-", 20)
+	startAudience(c, memberCount)
+	c.Loop.RunFor(5 * time.Second)
+	_, killed := c.GetRoles(room)
+	calls = slices.DeleteFunc(calls, func(member *client) bool { return member.GetMediaNode() == killed })
+	drops := standbyDrops{}
+	c.NodeLinkRate = 2 * bwe.Mbps
+	c.ObserveEnvelope = func(source, target *process, envelope *wire.Envelope) {
+		drops.observeEnvelope(source, target, envelope)
+		checkHeartbeatDelay(t, c, envelope)
+	}
+	killed.Kill()
+	c.Loop.RunFor(15 * time.Second)
+	if drops[room] != 1 {
+		t.Errorf("the room dropped %d standbys, expected only the killed one", drops[room])
+	}
+	checkSessionCount(t, calls, 1)
+
+	// The pages must add up to a copy from which the room can be written back.
+	expected, standbys := c.ReadRoster(room), c.ListStandbys(room)
+	for _, node := range c.Nodes {
+		if node != standbys[1] {
+			node.Restart()
+		}
+	}
+	loseStore(c, memstore.New())
+	c.Loop.RunFor(15 * time.Second)
+	if actual := c.ReadRoster(room); !slices.Equal(actual.Members, expected.Members) {
+		t.Errorf("the new standby has written back %d members, expected the same %d", len(actual.Members), len(expected.Members))
+	}
+}
+
+func TestSnapshotsOfManyRoomsDelayNoHeartbeatOnSlowLinks(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{NodeCount: 4, MaxParticipants: 5000})
+	clients := startSurge(c, "", slices.Repeat([]int{6}, 200), 4*time.Second, false)
+	c.Loop.RunFor(10 * time.Second)
+	killed := c.Nodes[0]
+	c.NodeLinkRate = 2 * bwe.Mbps
+	c.ObserveEnvelope = func(_, _ *process, envelope *wire.Envelope) { checkHeartbeatDelay(t, c, envelope) }
+	roomCount := len(killed.Node.GetStatus().OwnedRooms)
+	killed.Kill()
+	waitForMedia(t, c, time.Second, clients, killed)
+	c.Loop.RunFor(10 * time.Second)
+	checkTakeoverCount(t, c, uint64(roomCount))
+	checkSessionCount(t, clients, 1)
+}
