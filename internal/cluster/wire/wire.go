@@ -51,6 +51,7 @@ type Envelope struct {
 	ReplicationAck *ReplicationAck
 	WindowProbe    *WindowProbe
 	WindowReply    *WindowProbe
+	TrialResult    *TrialResult
 	StandbyPath    *StandbyPath
 	Dismissal      *Dismissal
 	DismissalAck   *DismissalAck

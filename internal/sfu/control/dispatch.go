@@ -81,6 +81,8 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 		n.send(address, &wire.Envelope{WindowReply: envelope.WindowProbe})
 	case envelope.WindowReply != nil:
 		n.peers.HandleWindowReply(address, envelope.WindowReply)
+	case envelope.TrialResult != nil:
+		n.moves.HandleTrialResult(envelope.TrialResult)
 	case envelope.StandbyPath != nil:
 		n.handleStandbyPath(envelope.StandbyPath)
 	case envelope.Dismissal != nil:

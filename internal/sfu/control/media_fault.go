@@ -34,12 +34,34 @@ func (n *Node) checkMediaPath() {
 	n.mediaPath.SetConnectedCount(n.sumClientLosses().ClientCount)
 	n.comparePaths()
 	n.mediaPath.AdvanceFault(n.monitor.ListPeers())
-	if !n.mediaPath.IsOutOfService() {
+	n.moveFromMediaFault()
+	for fault := range wire.FaultCount {
+		n.mediaPath.SetTrialState(fault, detector.TrialState{IsOnTrial: n.moves.IsOnTrial(fault), IsRefuted: n.moves.IsRefuted(fault)})
+	}
+}
+
+// moveFromMediaFault tries the rooms that show the fault first, since only they can refute it.
+func (n *Node) moveFromMediaFault() {
+	if !n.mediaPath.HasFault() {
 		return
 	}
+	fault, hasAffectedRoom := n.mediaPath.GetFault(), false
+	var otherRooms []*ownedRoom
 	for _, r := range n.rooms.ListValues() {
-		if link := r.findHealthyTarget(); link != nil && n.mediaPath.ShouldMoveTo(link.Peer.Load) {
-			r.mover.Start()
+		if link := r.findHealthyTarget(); link == nil || !n.mediaPath.ShouldMoveTo(link.Peer.Load) {
+			continue
+		}
+		if ids := r.media.ListAffected(fault); len(ids) > 0 {
+			hasAffectedRoom = true
+			r.mover.StartTrial(wire.Trial{Fault: fault, MemberIDs: ids})
+		} else {
+			otherRooms = append(otherRooms, r)
+		}
+	}
+	// A comparison of paths can find a loss that no session reports.
+	if n.moves.IsConfirmed(fault) || fault == wire.FaultLoss && !hasAffectedRoom {
+		for _, r := range otherRooms {
+			r.mover.StartTrial(wire.Trial{Fault: fault, MemberIDs: r.media.ListConnected()})
 		}
 	}
 }
@@ -56,19 +78,15 @@ func (r *ownedRoom) findHealthyTarget() *replication.Link {
 	return link
 }
 
-func (r *ownedRoom) hasJustMoved() bool {
-	return r.takeover.Time != 0 && r.takeover.PreviousOwner == "" && !r.takeover.IsDrain && r.node.loop.Now().Sub(r.takeover.Time) < detector.MoveCooldown
-}
-
 // handleClientSurvey moves a room that has several clients which reach a standby and not this node, or no other, or one that canMoveFor.
 func (r *ownedRoom) handleClientSurvey(survey section.ClientSurvey) {
 	r.clientLosses = survey.Losses
 	failed, connectedCount := survey.Failed, survey.ConnectedCount
-	if len(failed) == 0 || r.hasJustMoved() {
+	if len(failed) == 0 || r.media.HasJustMoved() {
 		return
 	}
 	if link := r.findHealthyTarget(); link != nil && (len(failed) >= detector.MinAffectedCount || connectedCount == 0 || r.canMoveFor(failed[0], link)) {
-		r.mover.Start()
+		r.mover.StartTrial(wire.Trial{Fault: wire.FaultConnection, MemberIDs: r.media.ListAffected(wire.FaultConnection)})
 	}
 }
 

@@ -44,7 +44,7 @@ func (n *Node) sumClientLosses() (sum detector.ClientLosses) {
 func (n *Node) listOwnedPaths() (rooms [][]detector.PathTarget) {
 	for r := range n.rooms.IterateValues() {
 		links := slices.DeleteFunc(slices.Clone(r.standbys.ListLinks()), func(link *replication.Link) bool { return !link.IsLive() || link.Peer.Load.HasMediaFault })
-		if len(links) == 0 || r.hasJustMoved() {
+		if len(links) == 0 || r.media.HasJustMoved() {
 			continue
 		}
 		link := links[n.mediaPath.GetStandbyIndex(len(links))]

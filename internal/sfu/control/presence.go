@@ -54,8 +54,8 @@ func (n *Node) moveUnservedRooms() {
 		return
 	}
 	for _, r := range n.rooms.ListValues() {
-		if !r.mover.IsPending() && r.standbys.GetMoveTarget() != nil {
-			r.mover.Start()
+		if r.standbys.GetMoveTarget() != nil {
+			r.mover.StartTrial(wire.Trial{Fault: wire.FaultGateways})
 		}
 	}
 }

@@ -3,6 +3,7 @@ package control
 import (
 	"slices"
 
+	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/media/forwarder"
 	"github.com/curvato/steadycall/internal/sfu/detector"
 )
@@ -16,7 +17,7 @@ func (n *Node) checkSizeLimits() {
 		if n.mediaPath.NeedsSizeSurvey(largePacketTime) && !n.mayLoseMediaToLoad() && n.mayHaveSizeLimit(direction) {
 			for r := range n.rooms.IterateValues() {
 				clients = r.media.AppendSizeClients(slices.Grow(clients[:0], r.media.GetMemberCount()), direction)
-				if survey.AddRoom(n.loop.Now(), &r.sizeLimit, r.hasJustMoved(), clients) {
+				if survey.AddRoom(n.loop.Now(), &r.sizeLimit, r.media.HasJustMoved(), clients) {
 					affectedRooms = append(affectedRooms, r)
 				}
 			}
@@ -41,9 +42,8 @@ func (n *Node) mayHaveSizeLimit(direction forwarder.Direction) bool {
 
 func (r *ownedRoom) applySizeVerdict(verdict detector.SizeVerdict) {
 	r.media.HandleSizeSuspicion(verdict.StartTime)
-	if link := r.findHealthyTarget(); link != nil && verdict.ShouldMoveTo(link.Peer.Load) {
+	if link := r.findHealthyTarget(); link != nil && verdict.ShouldMoveTo(link.Peer.Load) &&
+		r.mover.StartTrial(wire.Trial{Fault: wire.FaultSizeLimit, MemberIDs: r.media.ListAffected(wire.FaultSizeLimit)}) {
 		r.logger.Warn("large packets of the room's clients are lost, and small ones are not; moving it")
-		r.mover.Start()
-		r.mover.Advance()
 	}
 }

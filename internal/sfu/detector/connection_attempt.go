@@ -13,8 +13,10 @@ const (
 	unconnectedTimeout = 3 * time.Second
 	// lostPathTimeout is the same on any node, for a member that has had media there. It exceeds the SDKs' own timeouts.
 	lostPathTimeout = 10 * time.Second
-	// standbyLeadTimeout is how much later than a standby a client may reach the owner.
+	// A client may reach the owner later than a standby by standbyLeadTimeout, or by standbyLeadFactor times
+	// what the standby has taken. That time includes the client's round trips, so a slow link is no evidence.
 	standbyLeadTimeout = 1500 * time.Millisecond
+	standbyLeadFactor  = 2
 )
 
 // ConnectionAttempt is the state of a session whose client has answered, and has not reached the owner.
@@ -48,6 +50,9 @@ const (
 	AttemptFailed
 )
 
+// HasFailed reports whether the client reaches only a standby.
+func (a *ConnectionAttempt) HasFailed() bool { return a.isReported && a.standbyTime != 0 }
+
 // Advance takes an observation at now, on the running clock.
 func (a *ConnectionAttempt) Advance(now eventloop.RunningTime, observation AttemptObservation) AttemptVerdict {
 	switch {
@@ -61,7 +66,7 @@ func (a *ConnectionAttempt) Advance(now eventloop.RunningTime, observation Attem
 		a.standbyTime = 0
 	case a.standbyTime == 0:
 		a.standbyTime = now
-	case now.Sub(a.standbyTime) < standbyLeadTimeout:
+	case now.Sub(a.standbyTime) < max(standbyLeadTimeout, standbyLeadFactor*a.standbyTime.Sub(a.startTime)):
 	case a.isReported:
 		return AttemptFailed
 	default:

@@ -44,6 +44,8 @@ type MediaPath struct {
 	handshakeTime eventloop.Time
 	// unreliableUntil is UnreliablePeriod after the end of the latest fault.
 	unreliableUntil eventloop.Time
+	// isRefuted is by the kind of fault. A finding of such a kind is ignored.
+	isRefuted [wire.FaultCount]bool
 }
 
 // mediaFault is the finding that clients reach other nodes better than this one.
@@ -54,13 +56,15 @@ type mediaFault struct {
 	// beyond acknowledgementCount then ends the fault.
 	isUnreachable, isSilent bool
 	acknowledgementCount    uint64
-	// hasSizeLimit means that large packets are lost in direction. Checks are small, so only a
+	// With wire.FaultSizeLimit, large packets are lost in direction. Checks are small, so only a
 	// large packet or expiryTime ends that fault.
-	hasSizeLimit bool
-	direction    forwarder.Direction
-	// isOutOfService means that enough peers have no fault for this node to give up its rooms.
-	isOutOfService bool
-	failedClients  failedClients
+	kind      wire.Fault
+	direction forwarder.Direction
+	// canMove means that enough peers have no fault for this node to give up its rooms.
+	canMove bool
+	// isAccepted means that no trial stands against the finding any longer.
+	isAccepted    bool
+	failedClients failedClients
 }
 
 // failedClients are those that have reached only a standby since a new session last connected.
@@ -83,23 +87,41 @@ func (p *MediaPath) HasFault() bool { return p.fault.startTime != 0 }
 // IsUnreliable reports whether the node has a fault, or has had one within UnreliablePeriod.
 func (p *MediaPath) IsUnreliable() bool { return p.HasFault() || p.loop.Now() < p.unreliableUntil }
 
-// IsOutOfService reports whether the node must give up its rooms for its fault.
-func (p *MediaPath) IsOutOfService() bool { return p.fault.isOutOfService }
+// GetFault returns the kind of the fault. It is meaningful only while HasFault.
+func (p *MediaPath) GetFault() wire.Fault { return p.fault.kind }
+
+// IsOutOfService reports whether the node takes no rooms for its fault.
+func (p *MediaPath) IsOutOfService() bool { return p.fault.canMove && p.fault.isAccepted }
 
 // ShouldMoveTo reports whether a room leaves for a healthy standby with load. A full one is
 // better than no media, and worse than lossy media.
 func (p *MediaPath) ShouldMoveTo(load wire.Load) bool {
-	return p.fault.isOutOfService && (p.fault.isUnreachable || load.GetFreeCount() >= 0)
+	return p.fault.canMove && (p.fault.isUnreachable || load.GetFreeCount() >= 0)
 }
 
-// AdvanceFault ends a fault that has expired or been refuted, and decides whether the node is out of service.
+// TrialState is that of the moves for one kind of fault.
+type TrialState struct{ IsOnTrial, IsRefuted bool }
+
+// SetTrialState ends a fault of kind that the moves have refuted. One that the node's silence shows too remains.
+func (p *MediaPath) SetTrialState(kind wire.Fault, state TrialState) {
+	p.isRefuted[kind] = state.IsRefuted && !p.IsSilent()
+	switch {
+	case !p.HasFault() || p.fault.kind != kind:
+	case p.isRefuted[kind]:
+		p.fault = mediaFault{}
+	case p.fault.canMove && !state.IsOnTrial:
+		p.fault.isAccepted = true
+	}
+}
+
+// AdvanceFault ends a fault that has expired or been refuted, and decides whether its rooms may move.
 func (p *MediaPath) AdvanceFault(peers []*liveness.Peer) {
 	fault, now := &p.fault, p.loop.Now()
 	if p.HasFault() && (now >= fault.expiryTime || fault.isSilent && p.outbound.packetCount > fault.acknowledgementCount) {
 		p.endFault()
 	}
-	isSettled := !fault.hasSizeLimit || now.Sub(fault.startTime) >= sizeMoveDelay
-	fault.isOutOfService = p.HasFault() && isSettled && areMostPeersHealthy(peers)
+	isSettled := fault.kind != wire.FaultSizeLimit || now.Sub(fault.startTime) >= sizeMoveDelay
+	fault.canMove = p.HasFault() && isSettled && areMostPeersHealthy(peers)
 }
 
 // areMostPeersHealthy reports whether at least one, and at least half, of the peers that
@@ -118,13 +140,16 @@ func areMostPeersHealthy(peers []*liveness.Peer) bool {
 	return healthyCount >= max(1, faultyCount)
 }
 
-func (p *MediaPath) reportFault(isUnreachable bool) {
+func (p *MediaPath) reportFault(kind wire.Fault, isUnreachable bool) {
 	fault, now := &p.fault, p.loop.Now()
+	if p.isRefuted[kind] {
+		return
+	}
 	if !p.HasFault() {
 		fault.startTime, fault.isSilent, fault.acknowledgementCount = now, p.hasLostRoomsInSilence(), p.outbound.packetCount
 		p.logger.Error("clients reach other nodes better than this one; check its firewall, advertised addresses and network", "unreachable", isUnreachable)
 	}
-	fault.expiryTime, fault.isUnreachable, fault.hasSizeLimit = now.Add(faultLifetime), isUnreachable, false
+	fault.expiryTime, fault.isUnreachable, fault.kind = now.Add(faultLifetime), isUnreachable, kind
 }
 
 func (p *MediaPath) endFault() {
@@ -144,7 +169,7 @@ func (p *MediaPath) RecordFailedClient(room, identity string) {
 	}
 	failed.identities[identity], failed.hasSeveralRooms, failed.time = true, failed.hasSeveralRooms || room != failed.firstRoom, now
 	if count := len(failed.identities); failed.hasSeveralRooms && count >= MinAffectedCount+p.connectedCount/connectedPerFailedClient {
-		p.reportFault(count > p.connectedCount)
+		p.reportFault(wire.FaultConnection, count > p.connectedCount)
 	}
 }
 

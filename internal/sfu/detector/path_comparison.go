@@ -4,14 +4,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 )
 
 const (
-	// An owner compares its paths with the standbys' when it loses minSuspiciousLoss of all that
+	// MinSuspiciousLoss makes an owner compare its paths with the standbys', if it loses that share of all that
 	// it sends, or half of its clients do in either direction.
-	minSuspiciousLoss = 0.09
+	MinSuspiciousLoss = 0.09
 	// minLostCount, in one measurement, keeps the loss of calls that have ended from counting.
 	minLostCount = 0.5
 	// maxMeasuredCount is the number of clients in one round.
@@ -98,7 +99,7 @@ func (p *MediaPath) AdvanceComparison(loss LossObservation) Round {
 		return NoRound
 	case c.isSuspected:
 		return StandbyRound
-	case loss.LostCount > max(minSuspiciousLoss*loss.ReportedCount, minLostCount) || loss.Clients.areMostLossy():
+	case loss.LostCount > max(MinSuspiciousLoss*loss.ReportedCount, minLostCount) || loss.Clients.areMostLossy():
 		return OwnerRound
 	default:
 		c.faultCount = 0
@@ -145,7 +146,7 @@ func selectTargets(rooms [][]PathTarget) (selected []PathTarget) {
 
 // IsLossy reports whether the client is unreachable, or loses a suspicious share of its packets in either direction.
 func IsLossy(replica *mediaplane.Replica) bool {
-	return replica.Media.IsUnreachable || max(replica.Media.LossRate, replica.Media.UplinkLossRate) >= minSuspiciousLoss
+	return replica.Media.IsUnreachable || max(replica.Media.LossRate, replica.Media.UplinkLossRate) >= MinSuspiciousLoss
 }
 
 // ClientLosses counts the connected clients that have a replica, and those among them for which IsLossy holds.
@@ -180,13 +181,13 @@ func (p *MediaPath) finishRound() {
 	c.samples, c.dueTime = nil, now.Add(roundInterval)
 	if len(worseIdentities) < MinAffectedCount || 2*worseCount <= len(samples) {
 		c.faultCount, c.clearCount = 0, c.clearCount+1
-		if 2*worseCount < len(samples) && p.HasFault() && !p.fault.hasSizeLimit && now.Sub(p.fault.startTime) >= minFaultDuration {
+		if 2*worseCount < len(samples) && p.HasFault() && p.fault.kind != wire.FaultSizeLimit && now.Sub(p.fault.startTime) >= minFaultDuration {
 			p.endFault()
 		}
 	} else if c.faultCount++; c.faultCount < confirmationCount {
 		c.dueTime = now
 	} else {
-		p.reportFault(2*silentCount > len(samples))
+		p.reportFault(wire.FaultLoss, 2*silentCount > len(samples))
 	}
 }
 

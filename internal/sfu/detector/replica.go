@@ -118,7 +118,7 @@ func (r *Replica) isSnapshotAwaited() bool {
 	monitor, successionTime := r.watch.cluster.Monitor, r.watch.successionTimes.Get(r.otherStandby.Address)
 	first := monitor.GetPeer(r.otherStandby.Address)
 	return successionTime != 0 && (first == nil || !first.IsClosed) &&
-		monitor.GetRunningTime().Sub(successionTime) < snapshotRoundTrips*monitor.GetMaxRoundTrip()
+		monitor.GetRunningTime().Sub(successionTime) < max(snapshotRoundTrips*monitor.GetMaxRoundTrip(), successionDelay)
 }
 
 // getSuccessionDelay allows a first standby that may be alive its later verdicts, and the path of its announcement.

@@ -114,7 +114,7 @@ func (v SizeVerdict) ShouldMoveTo(load wire.Load) bool {
 // AdvanceSizeSuspicion takes the state of direction on every tick. survey is empty if none was needed or possible.
 func (p *MediaPath) AdvanceSizeSuspicion(direction forwarder.Direction, largePacketTime eventloop.Time, survey *SizeSurvey) (verdict SizeVerdict, isSuspected bool) {
 	suspicion, now := &p.sizeSuspicions[direction], p.loop.Now()
-	if !p.NeedsSizeSurvey(largePacketTime) && p.fault.hasSizeLimit && p.fault.direction == direction {
+	if !p.NeedsSizeSurvey(largePacketTime) && p.fault.kind == wire.FaultSizeLimit && p.fault.direction == direction {
 		p.endFault()
 	}
 	if len(survey.identities) < max(MinAffectedCount, min(affectedPerWorkingClient*survey.workingCount, maxRequiredAffectedCount)) {
@@ -132,12 +132,12 @@ func (p *MediaPath) AdvanceSizeSuspicion(direction forwarder.Direction, largePac
 
 func (p *MediaPath) reportSizeFault(direction forwarder.Direction) {
 	fault, now := &p.fault, p.loop.Now()
-	if !p.HasFault() {
+	if !p.HasFault() && !p.isRefuted[wire.FaultSizeLimit] {
 		p.logger.Error("large packets between this node and its clients are lost, and small ones are not; check the MTU of its network",
 			"inbound", direction == forwarder.DirectionUplink)
-		*fault = mediaFault{startTime: now, hasSizeLimit: true, direction: direction}
+		*fault = mediaFault{startTime: now, kind: wire.FaultSizeLimit, direction: direction}
 	}
-	if fault.hasSizeLimit {
+	if fault.kind == wire.FaultSizeLimit {
 		fault.expiryTime = now.Add(faultLifetime)
 	}
 }

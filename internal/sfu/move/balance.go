@@ -38,6 +38,6 @@ func (p *Planner) moveExcessRoom() {
 		}
 	}
 	if largest != nil {
-		largest.Start()
+		largest.startMove()
 	}
 }

@@ -76,7 +76,7 @@ func (d *drain) moveRooms() {
 			r.ReleaseIfSettled()
 		} else if target := r.Standbys.GetMoveTarget(); d.plan.IsComplete() && r.move == nil && target != nil &&
 			!r.isMovePostponed(target) && (!isFlushing || !r.Roster.GetOutbox().IsAdvancing()) {
-			r.Start()
+			r.startMove()
 			r.Advance()
 		}
 	}

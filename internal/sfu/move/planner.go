@@ -2,7 +2,9 @@
 // members' region, and when it is starved or isolated from the store.
 //
 // Invariants:
-//   - A room has at most one move, and its target is a standby that the committed header has named.
+//   - A room has at most one move, and its target is a standby that the committed header has named, and no pending
+//     appointment drops.
+//   - A suspected fault of the node moves one room at first, and more only while the moved rooms recover.
 //   - A move that has not completed within abortTimeout of its latest wait is aborted, and the room's joins proceed.
 package move
 
@@ -64,10 +66,15 @@ type Planner struct {
 	drain *drain
 	// overloadTime is since when the participants have exceeded the capacity, or 0.
 	overloadTime eventloop.Time
+	trials       [wire.FaultCount]trialSeries
+	// awaitedTrials is by room.
+	awaitedTrials map[string]awaitedTrial
 }
 
 // NewPlanner returns a Planner without rooms.
-func NewPlanner(config Config) *Planner { return &Planner{Config: config} }
+func NewPlanner(config Config) *Planner {
+	return &Planner{Config: config, awaitedTrials: map[string]awaitedTrial{}}
+}
 
 // IsDraining reports whether a drain has started. It stays true after the drain's end.
 func (p *Planner) IsDraining() bool { return p.drain != nil }
@@ -106,7 +113,7 @@ func (p *Planner) shedRoom() {
 		}
 		// A standby that was unreliable earlier is still better than this node is now.
 		if load := link.Peer.Load; !load.IsStalling && !load.IsMediaSilent && !load.IsRecovering && load.GetFreeCount() >= 0 {
-			r.Start()
+			r.startMove()
 			r.Advance()
 			return
 		}
@@ -115,14 +122,13 @@ func (p *Planner) shedRoom() {
 
 // giveUpRooms moves the rooms of an isolated node, which can commit no join or leave.
 func (p *Planner) giveUpRooms() {
-	isOverdue := p.Store.GetIsolationAge() > abandonTimeout
+	isOverdue := p.Store.GetIsolationAge() > abandonTimeout && !p.IsRefuted(wire.FaultStore)
 	for _, r := range p.rooms.ListValues() {
 		switch target := r.Standbys.GetMoveTarget(); {
 		case r.move != nil:
 		case target != nil && !target.Peer.Load.IsStoreUnreachable:
-			r.Start()
-			r.Advance()
-		case isOverdue || r.Media.GetMemberCount() == 0:
+			r.StartTrial(wire.Trial{Fault: wire.FaultStore})
+		case isOverdue && (target == nil || target.Peer.Load.IsStoreIsolated) || r.Media.GetMemberCount() == 0:
 			r.Yield()
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/replication"
 	"github.com/curvato/steadycall/internal/sfu/room"
@@ -46,6 +47,8 @@ type Room struct {
 	// relocation is nil unless this node lacks the capacity for the room, or another region is nearer to its members.
 	relocation   *relocation
 	regionChoice regionChoice
+	// The room has asked for a trial from trialWaitTime to trialRequestTime, and gets none before trialRetryTime.
+	trialWaitTime, trialRequestTime, trialRetryTime eventloop.Time
 }
 
 // move is a planned takeover of a room that this node owns.
@@ -55,6 +58,8 @@ type move struct {
 	target *replication.Link
 	// isOptional means that the move only serves to gain capacity, so a full target refuses it.
 	isOptional bool
+	// trial is nil unless the move is for a suspected fault of this node.
+	trial *wire.Trial
 }
 
 // AddRoom includes a room in the node's decisions, until its Close.
@@ -65,10 +70,15 @@ func (p *Planner) AddRoom(config RoomConfig) *Room {
 }
 
 // Close follows the end of the room's term.
-func (r *Room) Close() { r.planner.rooms.Delete(r.Name) }
+func (r *Room) Close() {
+	r.planner.rooms.Delete(r.Name)
+	if r.move != nil {
+		r.endTrial(r.move.target != nil)
+	}
+}
 
-// Start begins a move to the room's best standby. The next Advance continues it.
-func (r *Room) Start() { r.move = &move{startTime: r.planner.Loop.Now()} }
+// startMove begins a move to the room's best standby. The next Advance continues it.
+func (r *Room) startMove() { r.move = &move{startTime: r.planner.Loop.Now()} }
 
 // IsPending reports whether a move has started, and has not been aborted.
 func (r *Room) IsPending() bool { return r.move != nil }
@@ -78,7 +88,7 @@ func (r *Room) GetMove() replication.Move {
 	if r.move == nil {
 		return replication.Move{}
 	}
-	return replication.Move{IsPending: true, Target: r.move.target, IsOptional: r.move.isOptional}
+	return replication.Move{IsPending: true, Target: r.move.target, IsOptional: r.move.isOptional, Trial: r.move.trial}
 }
 
 // HandleAppointment forgets a target that is no longer a standby.
@@ -133,6 +143,7 @@ func (r *Room) Advance() {
 }
 
 func (r *Room) abortMove() {
+	r.endTrial(false)
 	r.move = nil
 	r.Roster.RunDeferred()
 }

@@ -55,6 +55,8 @@ type Move struct {
 	Target *Link
 	// IsOptional means that a full target refuses it.
 	IsOptional bool
+	// Trial is nil unless the move is for a suspected fault of this node.
+	Trial *wire.Trial
 }
 
 // Observer takes the events of a Group.
@@ -146,7 +148,7 @@ func (g *Group) IsProtected(member *wire.MemberState) bool {
 func (g *Group) GetMoveTarget() (fallback *Link) {
 	for _, link := range g.standbys {
 		switch load := &link.Peer.Load; {
-		case !link.IsLive() || load.IsDraining || link.Peer.IsDown(detector.SuspicionTimeout):
+		case !link.IsLive() || link.isBeingDropped() || load.IsDraining || link.Peer.IsDown(detector.SuspicionTimeout):
 		case g.peers.config.IsUnserved() && (!load.HasGateway || load.IsStoreIsolated):
 		case !load.IsStoreIsolated && !load.HasMediaFault && !link.isCutOffFromClients():
 			return link

@@ -154,3 +154,24 @@ func TestReplicaKeepsItsRosterAgainstAnOlderSnapshot(t *testing.T) {
 		t.Errorf("expected members 1 and 4 at version 4, actual %+v at %d", replica.ListMembers(), version)
 	}
 }
+
+// The write may commit after the handover, and the new owner would then find its grant missing.
+func TestStandbyThatAPendingAppointmentDropsIsNoMoveTarget(t *testing.T) {
+	o := newOwner(t, "b", "c", "d")
+	links := o.group.ListLinks()
+	for _, link := range links {
+		o.acknowledgeLatest(link)
+	}
+	o.silentPeers[links[0].Address] = true
+	o.store.Loop.RunFor(time.Second)
+	o.group.CheckStandbys()
+	o.silentPeers[links[0].Address] = false
+	links[0].Peer.SendHeartbeat()
+	o.store.Loop.RunFor(time.Millisecond)
+	if !o.group.IsAppointing() || !links[0].IsLive() {
+		t.Fatal("expected a pending appointment, and a first standby that answers again")
+	}
+	if target := o.group.GetMoveTarget(); target != links[1] {
+		t.Errorf("move target: expected the second standby %s, actual %s", links[1].Address, target.Address)
+	}
+}

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/calls"
@@ -95,6 +96,10 @@ func (l *Link) IsDropped() bool {
 	writer := l.group.source.GetWriter()
 	return writer != nil && !writer.GetHeader().HasHolder(l.Grant)
 }
+
+// isBeingDropped reports whether a pending appointment lacks the grant. That can commit even after the owner has
+// handed the room over, and a new owner without a grant forwards for nobody.
+func (l *Link) isBeingDropped() bool { return !slices.Contains(l.group.listStagedLinks(), l) }
 
 // MarkDeclined ends the messages to the standby, which the next CheckStandbys drops.
 func (l *Link) MarkDeclined() { l.isDeclined = true }
@@ -198,7 +203,7 @@ func (l *Link) sendPage(maxBytes int) {
 	message.Standby, message.Sequence, message.IsSnapshot = l.Grant, l.sequence, l.needsSnapshot
 	message.IsFirstRetiring = len(g.standbys) > 1 && g.standbys[0].IsRetiring()
 	for _, other := range g.standbys {
-		if other != l && !other.HasFailed() && !other.IsDropped() {
+		if other != l && !other.HasFailed() && !other.IsDropped() && (move.Target != l || !other.isBeingDropped()) {
 			message.OtherStandby = new(other.Standby)
 		}
 	}
@@ -211,8 +216,9 @@ func (l *Link) sendPage(maxBytes int) {
 		isCurrent = l.takeChanges(message, &freeBytes) && isCurrent
 	}
 	message.IsPartial, l.isTransferring = !isCurrent, !isCurrent
-	message.IsHandover = move.Target == l && isCurrent
-	message.IsHandoverOptional = message.IsHandover && move.IsOptional
+	if message.IsHandover = move.Target == l && isCurrent; message.IsHandover {
+		message.IsHandoverOptional, message.Trial = move.IsOptional, move.Trial
+	}
 	message.IsAckOptional = message.IsPartial ||
 		l.ackedSequence >= l.snapshotSequence && len(l.waiters) == 0 && l.ackedVersion >= message.RosterVersion
 	l.sendMessage(message)

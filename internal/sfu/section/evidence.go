@@ -33,6 +33,12 @@ func (s *Section) hasMember(isMatch func(*Member) bool) bool {
 	return false
 }
 
+// HasJustMoved reports whether the section has recently come by a move, other than a drain. The cause may have moved with it.
+func (s *Section) HasJustMoved() bool {
+	return s.takeover.Time != 0 && s.takeover.PreviousOwner == "" && !s.takeover.IsDrain &&
+		s.loop.Now().Sub(s.takeover.Time) < detector.MoveCooldown
+}
+
 // HasConnectedClient reports whether some client answers on its media path.
 func (s *Section) HasConnectedClient() bool { return s.hasMember((*Member).IsConnected) }
 
@@ -125,7 +131,9 @@ func (m *Member) advanceConnectionAttempt() (hasFailed bool) {
 			m.replaceSession("the client has not reached the room's owner")
 		}
 	case detector.AttemptJustFailed:
-		service.MediaPath.RecordFailedClient(s.key.Name, m.state.Record.Identity)
+		if !s.HasJustMoved() {
+			service.MediaPath.RecordFailedClient(s.key.Name, m.state.Record.Identity)
+		}
 		return true
 	case detector.AttemptFailed:
 		return true

@@ -1,6 +1,7 @@
 package storeaccess
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	// storeIsolationTimeout is how long a peer must have reached the store while this node has not. It exceeds the
 	// difference in their reconnection times after an outage. A longer one delays the joins to this node's rooms.
 	storeIsolationTimeout = 3 * time.Second
+	// stablePeriod is how long that peer must have had no failure. A slow store fails some transactions of every node.
+	stablePeriod = 10 * time.Second
 )
 
 // storePath observes the node's transactions, to tell a fault of its own path to the store from an outage.
@@ -26,6 +29,8 @@ type storePath struct {
 	config *Config
 	// failureStartTime is that of the first failure since the latest reply, or 0.
 	failureStartTime, replyTime eventloop.Time
+	// stableTime is stablePeriod after the latest failure.
+	stableTime eventloop.Time
 	// peerProofTime is when, on the monitor's running clock, a peer was first seen to reach the store since
 	// failureStartTime, or 0.
 	peerProofTime eventloop.RunningTime
@@ -40,8 +45,8 @@ func (p *storePath) Execute(transaction store.Transaction, done func(store.Resul
 				p.config.Logger.Info("the store is reachable again")
 			}
 			p.failureStartTime, p.replyTime, p.peerProofTime, p.isIsolated = 0, now, 0, false
-		} else if p.failureStartTime == 0 {
-			p.failureStartTime = now
+		} else {
+			p.failureStartTime, p.stableTime = cmp.Or(p.failureStartTime, now), now.Add(stablePeriod)
 		}
 		done(result, err)
 	})
@@ -50,7 +55,7 @@ func (p *storePath) Execute(transaction store.Transaction, done func(store.Resul
 func (p *storePath) reportLoad(load *wire.Load) {
 	now := p.config.Loop.Now()
 	load.IsStoreUnreachable = p.failureStartTime != 0 && now.Sub(p.failureStartTime) > storeFailureTimeout
-	load.IsStoreIsolated = p.isIsolated
+	load.IsStoreIsolated, load.IsStoreUnstable = p.isIsolated, now < p.stableTime
 	if p.replyTime != 0 {
 		load.StoreReplyAge = max(1, now.Sub(p.replyTime))
 	}
@@ -78,10 +83,10 @@ func newProbeRead() store.Transaction {
 	return store.Transaction{Then: []store.Operation{{Kind: store.Get, Key: schema.ProbeKey}}}
 }
 
-// hasReachedStore reports whether peer could own a room, and has had a reply from the store since this node's
-// failures began.
+// hasReachedStore reports whether peer could own a room, has had a reply from the store since this node's
+// failures began, and has had no recent failure.
 func (p *storePath) hasReachedStore(peer *liveness.Peer) bool {
 	load := peer.Load
-	return peer.IsUp(detector.StandbyTimeout) && !load.IsDraining && !load.IsStoreUnreachable &&
+	return peer.IsUp(detector.StandbyTimeout) && !load.IsDraining && !load.IsStoreUnreachable && !load.IsStoreUnstable &&
 		load.StoreReplyAge != 0 && peer.AnsweredTime.Add(-load.StoreReplyAge) > p.failureStartTime
 }

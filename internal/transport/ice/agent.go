@@ -187,7 +187,7 @@ func (a *Agent) HandleResponse(source Endpoint, response Message) bool {
 		return a.handleProbeResponse(source)
 	}
 	index := slices.IndexFunc(a.pairs, func(p *pair) bool {
-		return p.endpoint == source && (p.check.isPending && p.check.id == response.TransactionID || p.isValid && p.answeredID == response.TransactionID)
+		return p.endpoint == source && (p.check.isAnsweredBy(response.TransactionID, p.isValid) || p.isValid && p.answeredID == response.TransactionID)
 	})
 	if index < 0 || !a.config.Codec.Verify(a.pairs[index].generation.RemotePassword) {
 		return false
@@ -197,10 +197,12 @@ func (a *Agent) HandleResponse(source Endpoint, response Message) bool {
 		return true
 	}
 	p.isValid, p.answeredID, p.lastResponseTime = true, response.TransactionID, a.recordReceipt(p)
-	if p.check.isNomination && p == a.preferred {
-		p.isNominated, p.nominationTime, a.selected = true, p.lastResponseTime, p
+	if p.check.id == response.TransactionID {
+		if p.check.isNomination && p == a.preferred {
+			p.isNominated, p.nominationTime, a.selected = true, p.lastResponseTime, p
+		}
+		p.check = check{}
 	}
-	p.check = check{}
 	a.updatePairs()
 	return true
 }

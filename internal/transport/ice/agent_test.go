@@ -38,6 +38,7 @@ type fixture struct {
 	nominations             []Endpoint
 	removals                []Endpoint
 	checkCount              int
+	extraDelay              time.Duration
 }
 
 func newFixture(t *testing.T, generations ...Generation) *fixture {
@@ -76,7 +77,7 @@ func (f *fixture) SendSTUN(destination Endpoint, packet []byte) {
 	}
 	if !f.isUnreachable[destination] {
 		response := slices.Clone(f.clientCodec.EncodeResponse(message.TransactionID, destination.Address, password))
-		f.loop.RunAfter(testRoundTrip, func() {
+		f.loop.RunAfter(testRoundTrip+f.extraDelay, func() {
 			decoded, _ := f.agentCodec.Decode(response)
 			f.agent.HandleResponse(destination, decoded)
 		})

@@ -64,11 +64,17 @@ type pair struct {
 
 // check is a STUN transaction. The zero value is no transaction.
 type check struct {
-	id                      TransactionID
+	// firstID is that of the oldest unanswered transaction, which this one may have replaced.
+	id, firstID             TransactionID
 	isPending, isNomination bool
 	startTime               eventloop.Time
 	urgentUntil             eventloop.Time
 	nextSendTime            eventloop.Time
+}
+
+// isAnsweredBy reports whether a response with id counts. That to a replaced transaction only makes a pair valid.
+func (c *check) isAnsweredBy(id TransactionID, isPairValid bool) bool {
+	return c.isPending && (c.id == id || c.firstID == id && !isPairValid)
 }
 
 func (p *pair) getRetryInterval(now eventloop.Time, isOwner bool) time.Duration {

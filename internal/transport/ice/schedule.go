@@ -87,12 +87,13 @@ func (a *Agent) setPreferred(p *pair) {
 	a.preferred = p
 }
 
-// startCheck replaces the pair's transaction. The wait for a response counts from the first unanswered one.
+// startCheck replaces the pair's transaction. The wait for a response counts from the first unanswered one, whose
+// response still validates the pair.
 func (a *Agent) startCheck(p *pair, isUrgent bool) {
 	now := a.config.Loop.Now()
 	next := check{id: NewTransactionID(a.config.Random), isPending: true, startTime: now, nextSendTime: now}
-	if p.check.isPending {
-		next.startTime = p.check.startTime
+	if next.firstID = next.id; p.check.isPending {
+		next.firstID, next.startTime = p.check.firstID, p.check.startTime
 	}
 	if isUrgent {
 		next.urgentUntil = now.Add(urgentPeriod)

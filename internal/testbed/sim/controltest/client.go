@@ -38,6 +38,8 @@ type Client struct {
 	IsOffline bool
 	// IsSignallingBlocked drops only its signalling.
 	IsSignallingBlocked bool
+	// IgnoresOwner makes it answer only the checks of standbys, whichever node is the owner.
+	IgnoresOwner bool
 	// MediaLoss is the share of packets that are lost between the client and each node.
 	MediaLoss float64
 	// ReportedRoundTrip is the round trip in the replica of the client's session. It delays nothing.

@@ -197,7 +197,11 @@ func (w *Workers) Send(workerIndex int, command mediaplane.Command) {
 			}
 		})
 	case mediaplane.QueryStats:
-		w.emit(mediaplane.SessionStats{Key: command.Key, RequestID: command.RequestID, Stats: forwarder.ParticipantStats{RTTMillis: mediaRoundTrip.Milliseconds()}})
+		stats := forwarder.ParticipantStats{RTTMillis: mediaRoundTrip.Milliseconds()}
+		if session := w.getRoom(workerIndex, command.Key.Room).sessions.Get(command.Key.MemberID); session != nil {
+			stats.DownlinkLossRate = w.getLossRate(session)
+		}
+		w.emit(mediaplane.SessionStats{Key: command.Key, RequestID: command.RequestID, Stats: stats})
 	case mediaplane.Probe:
 		reply := w.totals[workerIndex]
 		reply.WorkerIndex, reply.Sequence, w.EgressLimits[workerIndex] = workerIndex, command.Sequence, command.EgressShare.ReceiverLimit
@@ -252,7 +256,8 @@ func (w *Workers) checkSession(room *workerRoom, session *workerSession) {
 			session.client, session.clientUsername = process.cluster.clientsByUsername[generation.LocalUsername], generation.LocalUsername
 		}
 		client := session.client
-		if generation.RemoteUsername == "" || client == nil || process.IsMediaBlocked || slices.Contains(process.BlockedClients, client) || !client.canReach(session.Key) {
+		if generation.RemoteUsername == "" || client == nil || process.IsMediaBlocked || slices.Contains(process.BlockedClients, client) || !client.canReach(session.Key) ||
+			client.IgnoresOwner && !room.isStandby {
 			continue
 		}
 		w.totals[room.workerIndex].PacketsIn++
