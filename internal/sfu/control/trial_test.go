@@ -79,7 +79,7 @@ func TestSlowStoreMovesNoCall(t *testing.T) {
 	}
 	for index := range 120 {
 		c.NewClient(fmt.Sprint("meeting-", index)).Start()
-		checkMediaHolds(t, c, 500*time.Millisecond, clients)
+		checkMediaHolds(t, c, 500*time.Millisecond, clients, nil)
 	}
 	for name := range moveCounts {
 		if strings.HasPrefix(name, "call-") {

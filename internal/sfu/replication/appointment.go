@@ -149,7 +149,7 @@ func (g *Group) installStandbys() {
 	previous := g.standbys
 	g.standbys, g.appointed = g.appointed, nil
 	for _, link := range g.standbys {
-		link.Peer = g.peers.config.Monitor.Watch(link.Address, standbyHeartbeatInterval, 0)
+		link.Peer = g.peers.watchStandby(link.Address)
 	}
 	for _, link := range previous {
 		if slices.Contains(g.standbys, link) {
@@ -168,7 +168,7 @@ func (g *Group) Adopt(standby wire.Standby) {
 	link := g.newLink(standby)
 	// Sequence 1 would open the grant again if it has been closed.
 	link.sequence = 1
-	link.Peer = g.peers.config.Monitor.Watch(link.Address, standbyHeartbeatInterval, 0)
+	link.Peer = g.peers.watchStandby(link.Address)
 	g.standbys = append(g.standbys, link)
 }
 

@@ -175,3 +175,15 @@ func TestStandbyThatAPendingAppointmentDropsIsNoMoveTarget(t *testing.T) {
 		t.Errorf("move target: expected the second standby %s, actual %s", links[1].Address, target.Address)
 	}
 }
+
+func TestAppointmentDoesNotSlowTheHeartbeatsToAnOwner(t *testing.T) {
+	o := newOwner(t, "b", "c", "d")
+	links := o.group.ListLinks()
+	links[1].Peer.Interval = liveness.TickInterval
+	links[0].MarkDeclined()
+	o.group.CheckStandbys()
+	o.store.Loop.RunFor(time.Second)
+	if !links[0].IsDropped() || links[1].Peer.Interval != liveness.TickInterval {
+		t.Errorf("expected an appointment and the interval %s, actual %s", liveness.TickInterval, links[1].Peer.Interval)
+	}
+}

@@ -156,6 +156,15 @@ func (s *Peers) UpdateWatches(duties Duties) {
 	s.maintainWindows()
 }
 
+// watchStandby keeps the shorter heartbeat interval of a peer for which this node stands by.
+func (s *Peers) watchStandby(address string) *liveness.Peer {
+	interval := standbyHeartbeatInterval
+	if peer := s.config.Monitor.GetPeer(address); peer != nil {
+		interval = min(interval, peer.Interval)
+	}
+	return s.config.Monitor.Watch(address, interval, 0)
+}
+
 // chooseStandby returns the best live one of candidates for the rank after the standbys in earlier, or nil.
 func (s *Peers) chooseStandby(candidates []*registry.Node, earlier []wire.Standby) *registry.Node {
 	var best *registry.Node

@@ -1,7 +1,6 @@
 package storeaccess
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -19,8 +18,9 @@ const (
 	// storeIsolationTimeout is how long a peer must have reached the store while this node has not. It exceeds the
 	// difference in their reconnection times after an outage. A longer one delays the joins to this node's rooms.
 	storeIsolationTimeout = 3 * time.Second
-	// stablePeriod is how long that peer must have had no failure. A slow store fails some transactions of every node.
-	stablePeriod = 10 * time.Second
+	// stablePeriod is how long that peer must have had no failure, and no reply later than slowReplyDelay.
+	// A slow store fails a series of one node's transactions by chance.
+	stablePeriod, slowReplyDelay = 10 * time.Second, time.Second
 )
 
 // storePath observes the node's transactions, to tell a fault of its own path to the store from an outage.
@@ -29,7 +29,7 @@ type storePath struct {
 	config *Config
 	// failureStartTime is that of the first failure since the latest reply, or 0.
 	failureStartTime, replyTime eventloop.Time
-	// stableTime is stablePeriod after the latest failure.
+	// stableTime is stablePeriod after the latest failure or slow reply.
 	stableTime eventloop.Time
 	// peerProofTime is when, on the monitor's running clock, a peer was first seen to reach the store since
 	// failureStartTime, or 0.
@@ -39,14 +39,19 @@ type storePath struct {
 }
 
 func (p *storePath) Execute(transaction store.Transaction, done func(store.Result, error)) {
+	requestTime := p.config.Monitor.GetRunningTime()
 	p.Store.Execute(transaction, func(result store.Result, err error) {
-		if now := p.config.Loop.Now(); err == nil {
+		now := p.config.Loop.Now()
+		if err != nil || p.config.Monitor.GetRunningTime().Sub(requestTime) > slowReplyDelay {
+			p.stableTime = now.Add(stablePeriod)
+		}
+		if err == nil {
 			if p.isIsolated {
 				p.config.Logger.Info("the store is reachable again")
 			}
 			p.failureStartTime, p.replyTime, p.peerProofTime, p.isIsolated = 0, now, 0, false
-		} else {
-			p.failureStartTime, p.stableTime = cmp.Or(p.failureStartTime, now), now.Add(stablePeriod)
+		} else if p.failureStartTime == 0 {
+			p.failureStartTime = now
 		}
 		done(result, err)
 	})

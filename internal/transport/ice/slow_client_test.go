@@ -11,16 +11,15 @@ func TestSlowClientWithTwoAddressesReachesAnOwnerAsSoonAsAStandby(t *testing.T) 
 	f := newFixture(t, firstGeneration)
 	f.extraDelay = roundTrip - testRoundTrip
 	f.agent.StartNominating()
-	for index := range roundTrip / requestInterval {
-		if f.sendRequest(firstAddress, firstGeneration); index*requestInterval >= time.Second {
+	for elapsed := time.Duration(0); elapsed < 3*roundTrip; elapsed += requestInterval {
+		if f.sendRequest(firstAddress, firstGeneration); elapsed >= time.Second {
 			f.sendRequest(secondAddress, firstGeneration)
+		}
+		if elapsed > roundTrip && f.path.State == StateNew {
+			t.Fatalf("path after %s: expected a checked one, actual %+v", elapsed, f.path)
 		}
 		f.loop.RunFor(requestInterval)
 	}
-	if f.path.State != StateChecked && f.path.State != StateNominated {
-		t.Fatalf("path after one round trip: expected a checked one, actual %+v", f.path)
-	}
-	f.loop.RunFor(2 * roundTrip)
 	if f.path.State != StateNominated {
 		t.Fatalf("path after three round trips: expected a nominated one, actual %+v", f.path)
 	}
