@@ -80,7 +80,9 @@ func (r *Renewer) Advance(now eventloop.RunningTime, node NodeState) {
 // claimUnlessRenewed claims a room whose owner has not answered, unless that owner keeps renewing its key.
 func (l *lookup) claimUnlessRenewed() {
 	owner := l.header.Owner
-	if l.queried = nil; l.request.HasLostMedia || l.hasOwnerAnswered || owner.Address == "" || owner.Address == l.Address {
+	// A renewal protects a running call. The header of a section does not show whether it has one.
+	isEmpty := l.header.MemberCount == 0 && !schema.IsSectionName(l.request.Room)
+	if l.queried = nil; isEmpty && l.IsInLostRegion(owner.Address) || l.request.HasLostMedia || l.hasOwnerAnswered || owner.Address == "" || owner.Address == l.Address {
 		l.claimRoom()
 		return
 	}
