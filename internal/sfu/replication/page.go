@@ -120,16 +120,16 @@ func (r *Replica) JoinRosterPages(message *wire.Replication) *wire.Replication {
 	return &joined
 }
 
+// addRosterPage modifies no page, since takePrefix leaves their slices no spare capacity.
 func (r *Replica) addRosterPage(page *roster.Delta) {
-	var earlier roster.Delta
-	if r.rosterPages != nil {
-		earlier = *r.rosterPages
+	joined := r.rosterPages
+	if joined == nil {
+		r.rosterPages = new(*page)
+		return
 	}
-	joined := *page
-	joined.Members = append(earlier.Members, page.Members...)
-	joined.Log = append(earlier.Log, page.Log...)
-	joined.OlderChanges = append(earlier.OlderChanges, page.OlderChanges...)
-	joined.Removals = append(earlier.Removals, page.Removals...)
-	joined.Attempts = append(earlier.Attempts, page.Attempts...)
-	r.rosterPages = &joined
+	joined.Members = append(joined.Members, page.Members...)
+	joined.Log = append(joined.Log, page.Log...)
+	joined.OlderChanges = append(joined.OlderChanges, page.OlderChanges...)
+	joined.Removals = append(joined.Removals, page.Removals...)
+	joined.Attempts = append(joined.Attempts, page.Attempts...)
 }
