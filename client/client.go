@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/netip"
 
+	"github.com/curvato/steadycall/internal/media/activity"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/platform/csprng"
 	"github.com/curvato/steadycall/internal/sdk"
@@ -144,6 +145,7 @@ func (r *Room) buildConfig(options Options) sdk.Config {
 		HandleEvent: r.handleEvent, HandleInterruption: func(event AudioInterrupted) { r.delivery.queueEvent(event) },
 	}
 	config.Downlink.Capabilities.HasAllAudio = options.ReceivesAllAudio
+	config.Downlink.HandleActivity = func(packet activity.Packet) { r.delivery.queueEvent(sdk.ActivityReported{Packet: packet}) }
 	if options.HandleShownFrame != nil {
 		config.HandleShownFrame, config.Downlink.Capabilities.HasPlayoutDelay = r.delivery.queueShownVideo, true
 	}

@@ -27,7 +27,8 @@ type (
 	// RosterReplaced carries a new roster, after an absence too long to replay or a loss of the room's changes.
 	// Fields: Members []protocol.Member, RosterVersion uint64.
 	RosterReplaced = sdk.RosterReplaced
-	// RoomStateChanged carries the lock, the waiting room's switch, the blocked sources and the room's attributes.
+	// RoomStateChanged carries the lock, the waiting room's switch, the blocked sources, the room's attributes, and
+	// whether a recording is on. That recording is interrupted while Room.IsRecording is false.
 	// Fields: State protocol.RoomState.
 	RoomStateChanged = sdk.RoomStateChanged
 	// RecordingChanged reports that the room's recorder has joined or left. It also follows Joined in a recorded room.

@@ -13,7 +13,7 @@ func (r *Room) StartRecording(ctx context.Context) error {
 	return err
 }
 
-// StopRecording removes the recorder, if there is one. It returns like MuteMember.
+// StopRecording ends the recording, also an interrupted one. It returns like MuteMember.
 func (r *Room) StopRecording(ctx context.Context) (protocol.Enforcement, error) {
 	return r.RunCommand(ctx, protocol.Command{Action: protocol.ActionStopRecording})
 }

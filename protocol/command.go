@@ -66,7 +66,7 @@ const (
 
 	// ActionStartRecording succeeds once a recorder has joined, and otherwise fails with ErrorNoRecorder.
 	ActionStartRecording CommandAction = "start-recording"
-	// ActionStopRecording removes the recorder, if there is one.
+	// ActionStopRecording ends the recording, and removes the recorder if there is one.
 	ActionStopRecording CommandAction = "stop-recording"
 )
 

@@ -3,7 +3,7 @@ package protocol
 import "time"
 
 const (
-	// RecorderIdentity is that of a room's recorder. The room is recorded exactly while its roster has that identity.
+	// RecorderIdentity is that of a room's recorder. Media is recorded only while the roster has that identity.
 	RecorderIdentity = "steadycall:recorder"
 	// RecorderJoinTimeout is how long ActionStartRecording waits for a recorder. It is below the server API's timeout.
 	RecorderJoinTimeout = 4 * time.Second
@@ -17,4 +17,17 @@ type RecordingRequest struct {
 	Room string `json:"room"`
 	// Token admits one recorder, for as long as the room needs one.
 	Token string `json:"token"`
+}
+
+// RecorderStatus goes to a room's recorder about once a second, and when it changes. The recorder answers with Applied,
+// as a sign of life.
+type RecorderStatus struct {
+	// RosterVersion is that of the roster which Unnotified refers to.
+	RosterVersion uint64 `json:"rosterVersion"`
+	// Unnotified lists the members that have joined before the recorder, and have not acknowledged a recorder's entry.
+	Unnotified []MemberID `json:"unnotified,omitempty"`
+	// PredecessorAgeMillis is the time since the last sign of life of the recording's previous recorder, or 0 if there was none.
+	PredecessorAgeMillis int64 `json:"predecessorAgeMs,omitempty"`
+	// IsPredecessorOlder means that the room's owner has never heard that recorder, so that its age may be higher.
+	IsPredecessorOlder bool `json:"predecessorOlder,omitempty"`
 }

@@ -93,6 +93,9 @@ type RoomState struct {
 	// BlockedSources are blocked for each member who joins, except a host.
 	BlockedSources Publishing `json:"blockedSources,omitzero"`
 	Attributes     Attributes `json:"attributes,omitzero"`
+	// RecordingVersion is the roster version at which the recording was started, or 0 if none is on. While the roster
+	// has no recorder, that recording is interrupted.
+	RecordingVersion uint64 `json:"recordingVersion,omitempty"`
 }
 
 // ChangeKind is the type of a RosterChange.

@@ -3,6 +3,7 @@ package sdk
 import (
 	"net/netip"
 
+	"github.com/curvato/steadycall/internal/media/activity"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sdk/watchdog"
@@ -48,6 +49,12 @@ type RosterReplaced struct {
 
 // RecordingChanged reports that the roster has gained or lost its recorder. Only package client emits it.
 type RecordingChanged struct{ IsRecording bool }
+
+// RecorderStatusReceived occurs only in a room's recorder.
+type RecorderStatusReceived struct{ Status protocol.RecorderStatus }
+
+// ActivityReported occurs only with profile.Capabilities.HasAllAudio. Only package client emits it.
+type ActivityReported struct{ activity.Packet }
 
 // AudioInterrupted reports a period in which a failure may have cost the client audio. Only package client emits it.
 type AudioInterrupted struct{ StartTime, EndTime eventloop.Time }
@@ -211,3 +218,6 @@ func (RejoinCancelled) isEvent()   {}
 func (RecordingChanged) isEvent()  {}
 func (AudioInterrupted) isEvent()  {}
 func (Closed) isEvent()            {}
+
+func (RecorderStatusReceived) isEvent() {}
+func (ActivityReported) isEvent()       {}

@@ -120,6 +120,15 @@ func TestSilenceAfterAnInterruptionAssumesLostSpeech(t *testing.T) {
 	}
 }
 
+func TestSpeechOfOneSectionDoesNotCoverTheSpeakerOfAnother(t *testing.T) {
+	term := Term{second, 20 * second}
+	evidence := Evidence{Term: term, DeliveryTerm: term, SpeechTime: term.End, SectionTimes: []eventloop.Time{10 * second}, SpeechLimit: 10 * second}
+	var watermarks Watermarks
+	if watermarks.Raise(&evidence, &Proof{Ownership: []Term{term}, Roster: term}); watermarks.Audio != evidence.SpeechLimit {
+		t.Errorf("expected the audio watermark at the section's last report, %v, actual %v", evidence.SpeechLimit, watermarks.Audio)
+	}
+}
+
 func TestGapStartsNewTerm(t *testing.T) {
 	term := Term{second, 2 * second}
 	for _, step := range []struct {

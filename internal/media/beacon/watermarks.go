@@ -120,6 +120,8 @@ type Evidence struct {
 	MicrophonesTime eventloop.Time
 	// SpeechTime is that of the latest speech sent to the receiver.
 	SpeechTime eventloop.Time
+	// SpeechLimit is until when the speech of one section shows that the others work too, or 0 without a limit.
+	SpeechLimit eventloop.Time
 	// SilenceTime is until when every other open microphone has been heard, or 0 while one of them speaks.
 	SilenceTime eventloop.Time
 	// ExcusedSilenceTime is the same if each microphone counts as heard until its Sender.AbsenceTime.
@@ -174,13 +176,15 @@ func (w *Watermarks) Raise(evidence *Evidence, proof *Proof) Term {
 			rosterTime = min(rosterTime, ownership.End)
 		}
 	}
-	for _, provenTime := range evidence.SectionTimes {
-		section := Term{End: provenTime}
+	getSectionTerm := func(provenTime eventloop.Time) Term {
 		// This node's own term has not restarted, so it would confirm the watermarks at once.
-		if !evidence.WasSenderMissing {
-			section = waiveIfRejoined(section)
+		if evidence.WasSenderMissing {
+			return Term{End: provenTime}
 		}
-		term = term.Intersect(section)
+		return waiveIfRejoined(Term{End: provenTime})
+	}
+	for _, provenTime := range evidence.SectionTimes {
+		term = term.Intersect(getSectionTerm(provenTime))
 	}
 	delivery := waiveIfRejoined(evidence.DeliveryTerm)
 	term = term.Intersect(delivery)
@@ -189,6 +193,9 @@ func (w *Watermarks) Raise(evidence *Evidence, proof *Proof) Term {
 		rejoinTime = 0
 	}
 	speechTime := evidence.SpeechTime
+	if evidence.SpeechLimit != 0 {
+		speechTime = min(speechTime, getSectionTerm(evidence.SpeechLimit).End)
+	}
 	if speechTime.Sub(term.Start) < MaxSpeechError {
 		// It may have been captured before the failure that started the term.
 		speechTime = min(speechTime, term.Start-1)

@@ -41,6 +41,15 @@ func (t *tile) getReplayLayer(now eventloop.Time) int {
 	return 0
 }
 
+// wouldReplayHistory reports whether the chain has a picture from before the tile's start that is not the present one.
+func (t *tile) wouldReplayHistory(now eventloop.Time) bool {
+	layer := t.getReplayLayer(now)
+	chain := t.track.Cache.GetChain(layer).Frames
+	isPresentPicture := len(chain) == 1 && len(t.track.Cache.Tails[layer]) == 0 && !t.track.LacksLastPicture(now, layer)
+	// A chain that another node has sent is dated by its arrival.
+	return len(chain) > 0 && !isPresentPicture && (chain[0].CaptureTime < t.startTime || t.track.HasOldChain)
+}
+
 // awaitsEstimate reports whether the tile's replay waits for the probes that may raise the estimate to what the upper chain needs.
 func (t *tile) awaitsEstimate(now eventloop.Time) bool {
 	return t.canUseUpperChain(now) && t.getReplayLayer(now) == 0 &&

@@ -61,6 +61,8 @@ type tile struct {
 	hasDeliveredKeyframe bool
 	// isPending means that the tile is in view.pending.
 	isPending bool
+	// omitsHistory is protocol.Tile.OmitsHistory.
+	omitsHistory bool
 	// snapshotUrgency is the need of a paused tile for a keyframe.
 	snapshotUrgency keyframe.Urgency
 	backoff         backoff.Upgrade
@@ -197,6 +199,9 @@ func (t *tile) setTarget(now eventloop.Time, target allocator.Target, canBridge 
 func (t *tile) canReplayChain(now eventloop.Time) bool {
 	// A recorder would store the pictures from before its join.
 	if t.receiver.Config.Capabilities.HasAllAudio && !t.isStoppedOnIdleScreen(now) {
+		return false
+	}
+	if t.omitsHistory && t.wouldReplayHistory(now) {
 		return false
 	}
 	if t.track.HasOldChain && t.hasInheritedPicture && t.paused == "" {

@@ -122,7 +122,7 @@ func (v *view) setTiles(requested []protocol.Tile) {
 			t.track.HandleNewTile()
 			v.inheritFallback(t)
 		}
-		t.height = request.Height
+		t.height, t.omitsHistory = request.Height, request.OmitsHistory
 		t.backoff.HandleLayout()
 		v.tiles = append(v.tiles, t)
 	}

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/curvato/steadycall/internal/media/activity"
 	"github.com/curvato/steadycall/internal/media/connection"
 	"github.com/curvato/steadycall/internal/media/ingest"
 	"github.com/curvato/steadycall/internal/media/relay"
@@ -37,6 +38,8 @@ type partitionSet struct {
 
 	entries []relay.Entry
 	chunk   []byte
+	// activities are sent with the next batch.
+	activities []activity.Report
 	// sentDemands and sharedDominant are what the other partitions know.
 	sentDemands, demands     []ingest.Demand
 	hasNewDemands, isTickDue bool
@@ -91,6 +94,7 @@ func (r *Room) HandleRelay(partitionIndex int, batch *RelayBatch) {
 	for index := range batch.Reports {
 		r.sections.handleReport(&batch.Reports[index])
 	}
+	r.activity.handleBatch(batch)
 	if batch.Demands != nil {
 		s.handleDemands(partitionIndex, batch.Demands)
 	}
@@ -192,12 +196,12 @@ func (s *partitionSet) addEntry(entry relay.Entry) {
 
 func (s *partitionSet) flushBatch() {
 	dominant := s.room.egress.Dominant
-	if len(s.entries) == 0 && !s.hasNewDemands && !s.isTickDue && dominant == s.sharedDominant {
+	if len(s.entries) == 0 && len(s.activities) == 0 && !s.hasNewDemands && !s.isTickDue && dominant == s.sharedDominant {
 		return
 	}
-	batch := &RelayBatch{Entries: slices.Clone(s.entries)}
+	batch := &RelayBatch{Entries: slices.Clone(s.entries), Activities: s.activities, HasRecorder: len(s.room.activity.recorders) > 0}
 	clear(s.entries)
-	s.entries = s.entries[:0]
+	s.entries, s.activities = s.entries[:0], nil
 	if s.isTickDue {
 		batch.IsTick, batch.Inputs, s.isTickDue = true, s.room.evidence.listInputs(), false
 	}

@@ -22,6 +22,7 @@ type Room struct {
 	audible              audibleSet
 	partitions           partitionSet
 	sections             sectionSet
+	activity             activityReporter
 }
 
 // NewRoom returns an empty Room.
@@ -29,7 +30,7 @@ func (e *Engine) NewRoom(config RoomConfig) *Room {
 	e.openedCount++
 	room := &Room{engine: e, config: config, serial: e.openedCount, openTime: e.worker.Loop.Now()}
 	room.participantsByMember, room.evidence.room, room.audible.room = map[protocol.MemberID]*Participant{}, room, room
-	room.sections.room = room
+	room.sections.room, room.activity.room = room, room
 	room.speakers = speakerSet{room: room, timer: e.worker.Loop.NewTimer(room.speakers.updateSpeakers)}
 	room.egress.Initialize(e.egress, room.partitions.handleNewTrack)
 	room.egress.HasPreviousOwnerExited = config.HasPreviousOwnerExited

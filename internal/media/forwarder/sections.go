@@ -1,6 +1,7 @@
 package forwarder
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -17,6 +18,10 @@ import (
 
 // reportTimeout without a section's report counts as a fault of the relay, since a takeover is shorter.
 const reportTimeout = 3 * time.Second
+
+// A section whose reports stop while it has a speaker holds the audio watermark at once, whatever else is audible. One
+// that was silent does so after silentSectionTimeout, so that its takeover by another region makes nobody else rejoin.
+const silentSectionTimeout = 2 * time.Second
 
 // maxReportAge exceeds the age of the evidence from a working section in the farthest region.
 const maxReportAge = 500 * time.Millisecond
@@ -40,7 +45,7 @@ type sectionSet struct {
 	heardTime eventloop.Time
 
 	// The other fields are a cache for the beacons, whose beacon.Evidence has the same.
-	restartTime                     eventloop.Time
+	restartTime, speechLimit        eventloop.Time
 	provenTimes                     []eventloop.Time
 	silenceTime, excusedSilenceTime eventloop.Time
 }
@@ -162,7 +167,7 @@ func (s *sectionSet) sendReport(now eventloop.Time) {
 			s.room.engine.Counters.OverdueSectionReports++
 		}
 	}
-	e, report := &s.room.evidence, relay.Report{Dominant: s.room.egress.Dominant}
+	e, report := &s.room.evidence, relay.Report{Dominant: s.room.egress.Dominant, HasRecorder: s.room.activity.hasSectionRecorder(now)}
 	if e.refreshCache(now); e.proof.Ownership != nil {
 		report.Term = e.term
 		for _, ownership := range e.proof.Ownership {
@@ -196,7 +201,7 @@ func (s *sectionSet) handleReport(report *relay.SectionReport) {
 }
 
 func (s *sectionSet) refreshCache(now eventloop.Time) {
-	s.provenTimes, s.silenceTime, s.excusedSilenceTime = s.provenTimes[:0], now, now
+	s.provenTimes, s.silenceTime, s.excusedSilenceTime, s.speechLimit = s.provenTimes[:0], now, now, 0
 	for index := range s.others {
 		section := &s.others[index]
 		if !section.HasSenders {
@@ -206,6 +211,11 @@ func (s *sectionSet) refreshCache(now eventloop.Time) {
 		if len(section.VideoSenders) > 0 {
 			s.restartTime = max(s.restartTime, section.restartTime)
 		}
+		limit := section.reportTime
+		if wasSilent := limit.Sub(section.report.ExcusedSilenceTime) < silentSectionTimeout; wasSilent || section.report == (relay.Report{}) {
+			limit = limit.Add(silentSectionTimeout)
+		}
+		s.speechLimit = min(cmp.Or(s.speechLimit, limit), limit)
 		s.provenTimes = append(s.provenTimes, section.provenTime)
 		s.silenceTime = min(s.silenceTime, section.report.SilenceTime)
 		s.excusedSilenceTime = min(s.excusedSilenceTime, section.report.ExcusedSilenceTime)

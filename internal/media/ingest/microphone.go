@@ -66,6 +66,7 @@ type Microphone struct {
 	// PacketTime is the arrival of the newest packet, or 0, and packetTimestamp its RTP timestamp.
 	packetTime      eventloop.Time
 	packetTimestamp uint32
+	stall           captureStall
 }
 
 // AudioFrame is one Opus frame, with its unwrapped sequence number and timestamp.
@@ -74,13 +75,15 @@ type AudioFrame struct {
 	Timestamp   int64
 	CaptureTime eventloop.Time
 	HasMarker   bool
-	Data        []byte
+	// isQuiet marks silence and comfort noise, which a recording may lack.
+	isQuiet bool
+	Data    []byte
 }
 
 func (m *Microphone) bindSSRC(ssrc uint32) {
 	m.close()
 	m.incomingStream = newIncomingStream(m.uplink, ssrc, profile.AudioClockRate, 300*time.Millisecond)
-	m.packetTime = 0
+	m.packetTime, m.stall = 0, captureStall{}
 	clear(m.frames[:])
 }
 
@@ -104,6 +107,9 @@ func (m *Microphone) handlePacket(now eventloop.Time, packet *rtppacket.Packet) 
 		m.packetTime, m.packetTimestamp = engine.Loop.GetArrivalTime(), packet.Timestamp
 	}
 	timestamp := m.Clock.HandlePacket(m.uplink.GetSendTime(now), packet.Timestamp)
+	if sequence > highest {
+		m.followCaptureStall(now, packet, timestamp)
+	}
 	blocks := engine.redBlocks[:0]
 	if packet.PayloadType == profile.PayloadTypeAudioRED && len(packet.Payload) > 0 {
 		var err error
@@ -149,7 +155,7 @@ func (m *Microphone) handleFrame(now eventloop.Time, sequence, timestamp int64, 
 	if sequence <= stored.Sequence || !m.IsPublished {
 		return
 	}
-	*stored = AudioFrame{sequence, timestamp, m.Clock.GetCaptureTime(timestamp), hasMarker, append(stored.Data[:0], data...)}
+	*stored = AudioFrame{sequence, timestamp, m.Clock.GetCaptureTime(timestamp), hasMarker, now.Sub(m.sustainedTime) > maxSustainedGap, append(stored.Data[:0], data...)}
 	m.measureDelay(now, stored)
 	if m.IsAudible(now) {
 		m.sink.HandleFrame(now, m, stored)

@@ -307,6 +307,9 @@ func (s *VideoStream) releaseLayer(now eventloop.Time, assembler *assembly.Assem
 		if f.Temporal == 0 {
 			s.baseFrames.addFrame(f.CaptureTime, assembler.CommittedSequence)
 		}
+		if s.sender.activity != nil {
+			s.sender.activity.addPicture(s, f.CaptureTime, isContiguous)
+		}
 		s.track.handleFrame(now, f)
 	}
 }

@@ -57,7 +57,9 @@ type Uplink struct {
 	Microphone Microphone
 	// ScreenAudio is nil until its first packet.
 	ScreenAudio *Microphone
-	recorder    twcc.Recorder
+	// activity is nil unless the room has a recorder.
+	activity *uplinkActivity
+	recorder twcc.Recorder
 	// requests limits the keyframe requests for both tracks, and firSequence numbers those that name both.
 	requests    keyframe.Limiter
 	firSequence uint8

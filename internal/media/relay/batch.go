@@ -3,6 +3,7 @@ package relay
 import (
 	"cmp"
 
+	"github.com/curvato/steadycall/internal/media/activity"
 	"github.com/curvato/steadycall/internal/media/beacon"
 	"github.com/curvato/steadycall/internal/media/ingest"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
@@ -24,6 +25,10 @@ type Batch struct {
 	Inputs []MemberInput
 	// Reports are those of other sections.
 	Reports []SectionReport
+	// HasRecorder means that the partition has a receiver of Activities.
+	HasRecorder bool
+	// Activities describe the senders of the partition, or those of other sections.
+	Activities []activity.Report
 }
 
 // Entry holds the state of a sender, one of its decrypted RTP packets, its idle screen's packets since the keyframes,
@@ -56,6 +61,8 @@ type Report struct {
 	// SilenceTime and ExcusedSilenceTime are those of beacon.Evidence, for the section's microphones.
 	SilenceTime, ExcusedSilenceTime eventloop.Time
 	Dominant                        protocol.MemberID
+	// HasRecorder means that the section has a receiver of activity reports.
+	HasRecorder bool
 }
 
 // SectionReport is the Report of the section with Index.

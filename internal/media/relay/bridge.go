@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curvato/steadycall/internal/media/activity"
 	"github.com/curvato/steadycall/internal/media/coding"
 	"github.com/curvato/steadycall/internal/media/connection"
 	"github.com/curvato/steadycall/internal/media/ingest"
@@ -239,6 +240,9 @@ func (b *Bridge) HandleBatch(partitionIndex int, batch *Batch) {
 		if m.kind != kindPacket || m.entry.IsShared {
 			b.publishEntry(partitionIndex, &m)
 		}
+	}
+	for chunk := range activity.ChunkReports(batch.Activities) {
+		b.publishMessage(&message{kind: kindActivity, activities: chunk})
 	}
 	if batch.Demands != nil {
 		b.partitionDemands[partitionIndex] = batch.Demands

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/curvato/steadycall/internal/media/activity"
 	"github.com/curvato/steadycall/internal/media/coding"
 	"github.com/curvato/steadycall/internal/media/ingest"
 	"github.com/curvato/steadycall/internal/media/profile"
@@ -16,11 +17,12 @@ const maxSectionIndex = 1 << 16
 
 type messageKind uint8
 
-// A subscriber sends the first two kinds. The next four flow from an origin down its tree, and the last two bypass that.
+// A subscriber sends the first two kinds. The next five flow from an origin down its tree, and the last two bypass that.
 const (
 	kindSubscribe messageKind = iota
 	kindDemand
 	kindReport
+	kindActivity
 	kindState
 	kindPacket
 	kindEnd
@@ -47,6 +49,8 @@ type message struct {
 	demand ingest.Demand
 	report Report
 	entry  Entry
+	// activities is one chunk of activity.ChunkReports.
+	activities []activity.Report
 	// chainIndex is that of entry.Packet among the chainLength packets of a chain.
 	chainIndex, chainLength int
 }
@@ -73,6 +77,9 @@ func (m *message) code(c *coding.Coder) {
 			c.CodeTime(instant)
 		}
 		coding.CodeInteger(c, &report.Dominant)
+		c.CodeFlags(&report.HasRecorder)
+	case kindActivity:
+		activity.CodeReports(c, &m.activities)
 	case kindState:
 		if c.IsDecoding() {
 			m.entry.State = &ingest.SenderState{}

@@ -159,6 +159,7 @@ func (b *Bridge) distributeMessage(o *origin, m *message) {
 			return
 		}
 		o.reportSerial = m.serial
+	case kindActivity:
 	case kindState:
 		if s = o.openSource(now, m.entry.MemberID); m.serial <= s.state.serial {
 			return
@@ -195,9 +196,12 @@ func (b *Bridge) distributeMessage(o *origin, m *message) {
 }
 
 func (b *Bridge) deliverMessage(m *message) {
-	if m.kind == kindReport {
+	switch m.kind {
+	case kindReport:
 		b.batch.Reports = append(b.batch.Reports, SectionReport{m.originIndex, m.report})
-	} else {
+	case kindActivity:
+		b.batch.Activities = append(b.batch.Activities, m.activities...)
+	default:
 		b.batch.Entries = append(b.batch.Entries, m.entry)
 	}
 	b.scheduleDelivery()

@@ -161,7 +161,7 @@ func (b *Bridge) sendFirstState(s *subscriber, f *feed, source *source) {
 func (b *Bridge) forwardMessage(s *subscriber, source *source, m *message) {
 	now, f, label := b.config.Loop.Now(), s.feeds[m.entry.MemberID], &m.entry.Label
 	switch {
-	case m.kind == kindReport:
+	case m.kind == kindReport, m.kind == kindActivity:
 	case m.kind == kindPacket && !label.IsVideo:
 		f = s.openFeed(m.entry.MemberID, source)
 		f.endTime = max(f.endTime, now.Add(stateHoldTime))

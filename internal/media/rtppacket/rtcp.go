@@ -9,6 +9,7 @@ type RTCPKind uint16
 const (
 	KindSenderReport      RTCPKind = 200 << 8
 	KindReceiverReport    RTCPKind = 201 << 8
+	KindApplication       RTCPKind = 204 << 8
 	KindNACK              RTCPKind = 205<<8 | 1
 	KindTransportFeedback RTCPKind = 205<<8 | 15
 	KindPLI               RTCPKind = 206<<8 | 1
@@ -67,6 +68,11 @@ func ParseRTCP(compound []byte) (packet RTCP, rest []byte, err error) {
 			return RTCP{}, nil, ErrTruncated
 		}
 		packet.SenderSSRC, packet.Body = binary.BigEndian.Uint32(body), body[4:]
+	case KindApplication:
+		if len(body) < 8 {
+			return RTCP{}, nil, ErrTruncated
+		}
+		packet.SenderSSRC, packet.Body = binary.BigEndian.Uint32(body), body[4:]
 	case KindNACK &^ 0xff, KindPLI &^ 0xff:
 		if len(body) < 8 {
 			return RTCP{}, nil, ErrTruncated
@@ -86,6 +92,11 @@ func ParseRTCP(compound []byte) (packet RTCP, rest []byte, err error) {
 // body and calls FinishRTCP with the length that buffer had before.
 func BeginFeedback(buffer []byte, kind RTCPKind, senderSSRC, mediaSSRC uint32) []byte {
 	return binary.BigEndian.AppendUint32(beginRTCP(buffer, kind, senderSSRC), mediaSSRC)
+}
+
+// BeginApplication is BeginFeedback for a packet of KindApplication, whose body starts with a name of four bytes.
+func BeginApplication(buffer []byte, senderSSRC uint32) []byte {
+	return beginRTCP(buffer, KindApplication, senderSSRC)
 }
 
 func beginRTCP(buffer []byte, kind RTCPKind, senderSSRC uint32) []byte {

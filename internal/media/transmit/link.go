@@ -16,6 +16,8 @@ import (
 const (
 	// InitialEstimate is that of a new session.
 	InitialEstimate = 550 * bwe.Kbps
+	// recorderInitialEstimate leaves room for video beside a recorder's nine audio slots, which would use up InitialEstimate.
+	recorderInitialEstimate = 3 * bwe.Mbps
 	// takeoverSequenceJump passes every transport sequence number that the
 	// previous owner can have used since its last replica, also after the alignment.
 	takeoverSequenceJump = 8000 + profile.TransportSequenceAlignment
@@ -109,7 +111,11 @@ func (l *Link) Initialize(client *connection.State, output Output, replica *conn
 	l.client, l.Output, l.Timer = client, output, *loop.NewTimer(handleTimer)
 	l.Meter.HandleTick(loop.Now())
 	if replica == nil {
-		l.Estimator, l.History = *bwe.NewBacklogEstimator(InitialEstimate, 0), *twcc.NewHistory(1)
+		estimate := InitialEstimate
+		if client.Config.Capabilities.HasAllAudio {
+			estimate = recorderInitialEstimate
+		}
+		l.Estimator, l.History = *bwe.NewBacklogEstimator(estimate, 0), *twcc.NewHistory(1)
 		l.Estimator.BeginStartup()
 		l.StallBudget = newStallBudget(loop.Now(), connection.StallReplica{})
 	} else {
