@@ -6,6 +6,8 @@ An all-hands could not be recorded. A bot on the Go SDK got three speakers, show
 
 ## What is stored
 
+[recording-state.md](recording-state.md) has since replaced this choice, and [recording-gaps.md](recording-gaps.md) the way in which gaps are found.
+
 | Option | Why not |
 |---|---|
 | A flag in the room's state, and a recorder that follows it | Two facts can disagree: the flag is on without a recorder, or off while one still receives. A flag that nobody serves needs its own expiry, and an earlier release would drop it from the header. |

@@ -14,10 +14,14 @@ const recorderTokenLifetime = 5 * time.Minute
 // ListRecordingRequests asks every node that is up for the rooms that need a recorder. It does not read the store.
 func (g *Gateway) ListRecordingRequests(done func([]protocol.RecordingRequest, *protocol.Error)) {
 	var rooms []string
+	hasAnswer := false
 	issueTime := g.loop.GetWallTime().ToStandard()
 	g.queryNodes(wire.AdminRequest{Action: wire.AdminListRecordingRequests}, func(reply wire.AdminReply) {
-		rooms = append(rooms, reply.Rooms...)
-	}, func(_ []string, err *protocol.Error) {
+		rooms, hasAnswer = append(rooms, reply.Rooms...), hasAnswer || reply.Error == nil
+	}, func(silentNodes []string, err *protocol.Error) {
+		if err == nil && !hasAnswer && len(silentNodes) > 0 {
+			err = newUnavailable("no forwarding node answers this gateway")
+		}
 		slices.Sort(rooms)
 		requests := []protocol.RecordingRequest{}
 		for _, room := range slices.Compact(rooms) {

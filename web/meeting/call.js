@@ -48,6 +48,7 @@ export function showCall(room, leaveCall) {
     setText('#room-topic', room.roomState.attributes.topic ?? '');
     setVisible('#room-lock', room.roomState.isLocked);
     setVisible('#recording', room.isRecording);
+    setVisible('#recording-interrupted', room.isRecordingInterrupted);
   };
   room.on('roomStateChanged', renderRoomState).on('recordingChanged', renderRoomState);
   renderRoomState();

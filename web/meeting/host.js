@@ -6,6 +6,8 @@ import { cloneTemplate, getElement, setText, setVisible } from './dom.js';
 import { formatInvitationLink } from './link.js';
 import { bindWaitingList } from './waiting.js';
 
+const INTERRUPTED_MESSAGE = 'The recorder has failed, and nothing is recorded now.';
+
 /** @typedef {(request: Promise<Enforcement | void>, successMessage: string) => void} ReportResult */
 
 const MAX_LISTED_NAMES = 3;
@@ -33,6 +35,12 @@ export class HostControls {
     this.#room = room;
     const render = () => this.#renderRoomControls();
     room.on('localParticipantUpdated', render).on('roomStateChanged', render).on('recordingChanged', render);
+    // The result of an earlier start is no longer true.
+    room.on('recordingChanged', (isRecording) => {
+      if (room.isRecordingInterrupted) setText('#host-status', INTERRUPTED_MESSAGE);
+      else if (isRecording && getElement('#host-status', HTMLElement).textContent === INTERRUPTED_MESSAGE)
+        setText('#host-status', 'The recording continues.');
+    });
     render();
     bindWaitingList(room, (request, successMessage) => this.#reportResult(request, successMessage));
     bindAudienceList(room, (request, successMessage) => this.#reportResult(request, successMessage));
@@ -59,7 +67,7 @@ export class HostControls {
     setVisible('#host-controls', Boolean(room.localParticipant.rights.host));
     this.#renderToggle('#lock-button', isLocked, (isOn) => room.setLocked(isOn));
     this.#renderToggle('#waiting-room-button', hasWaitingRoom, (isOn) => room.setWaitingRoomEnabled(isOn));
-    this.#renderToggle('#record-button', room.isRecording, (isOn) =>
+    this.#renderToggle('#record-button', room.isRecording || room.isRecordingInterrupted, (isOn) =>
       isOn ? room.startRecording() : room.stopRecording(),
     );
     this.#renderToggle('#block-all-button', blockedSources.includes('microphone'), (isOn) =>

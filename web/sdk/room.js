@@ -44,8 +44,20 @@ const FIRST_PACKET_TIMEOUT_MS = 5000;
  * @param {StoredRoomState} [stored]
  * @returns {RoomState}
  */
-function decodeRoomState({ locked = false, waitingRoom = false, blockedSources, attributes = {} } = {}) {
-  return { isLocked: locked, hasWaitingRoom: waitingRoom, blockedSources: listSources(blockedSources), attributes };
+function decodeRoomState({
+  locked = false,
+  waitingRoom = false,
+  blockedSources,
+  attributes = {},
+  recordingVersion,
+} = {}) {
+  return {
+    isLocked: locked,
+    hasWaitingRoom: waitingRoom,
+    blockedSources: listSources(blockedSources),
+    attributes,
+    isRecordingStarted: Boolean(recordingVersion),
+  };
 }
 
 /** One stay in a room. After `disconnected`, create a new Room. */
@@ -146,6 +158,11 @@ export class Room extends RoomCommands {
   /** Whether a recorder is in the room. Show that to the user. */
   get isRecording() {
     return this.#members.recorderId !== 0;
+  }
+
+  /** Whether a recording has been started, and no recorder is in the room. The next one that runs continues it. */
+  get isRecordingInterrupted() {
+    return this.roomState.isRecordingStarted && !this.isRecording;
   }
 
   /**

@@ -76,6 +76,8 @@ type SectionStatus struct {
 	IsSettled bool
 	// AbsentIDs is sorted. These members have neither signalling nor media at the section.
 	AbsentIDs []protocol.MemberID
+	// HasRecorderMedia means that the room's recorder is in the section, and receives its media.
+	HasRecorderMedia bool
 	// Answers covers the restrictions of the latest SectionFeed that the section has stored.
 	Answers []SectionAnswer
 }

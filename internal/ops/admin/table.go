@@ -88,9 +88,10 @@ func WriteRoster(output io.Writer, roster Roster) error {
 		return []any{member.ID, member.Identity, member.Name, member.Publishing.Microphone, member.Publishing.Camera, member.Publishing.Screen, state}
 	})
 	room := roster.RoomState
+	hasRecorder := slices.ContainsFunc(roster.Members, protocol.Member.IsRecorder)
 	if state := listSetNames(map[string]bool{
-		"recording": slices.ContainsFunc(roster.Members, protocol.Member.IsRecorder),
-		"locked":    room.IsLocked, "waiting-room": room.HasWaitingRoom, "microphone-blocked": room.BlockedSources.Microphone,
+		"recording": hasRecorder, "recording-interrupted": room.RecordingVersion != 0 && !hasRecorder,
+		"locked": room.IsLocked, "waiting-room": room.HasWaitingRoom, "microphone-blocked": room.BlockedSources.Microphone,
 		"camera-blocked": room.BlockedSources.Camera, "screen-blocked": room.BlockedSources.Screen,
 	}); err == nil && state != "" {
 		_, err = fmt.Fprintln(output, "Room:", state)

@@ -76,6 +76,8 @@ func (o Operation) stageMeetingChange() *protocol.Error {
 		meeting.UnblockVersions = meeting.GetUnblockVersions()
 		meeting.BlockedSources = setSources(meeting.BlockedSources, command.Sources, command.Action == protocol.ActionBlockAll)
 		meeting.BlockVersions.SetVersion(command.Sources, meeting.Version)
+	case protocol.ActionStartRecording, protocol.ActionStopRecording:
+		setRecording(&meeting, command.Action)
 	case protocol.ActionSetRoomAttributes:
 		meeting.Attributes = meeting.Attributes.ApplyPatch(command.Attributes)
 		if refusal := meeting.Attributes.CheckSize(protocol.MaxRoomAttributeBytes); refusal != nil {

@@ -56,6 +56,7 @@ func (r *Room) handleAttach(a *attachment) {
 		if !isAdmitted {
 			return
 		}
+		r.prepareRecorderJoin(request)
 		id, a.hasStagedJoin = join.Stage(r.writer, section), true
 		r.host.HandleCountChange()
 		r.holders.CheckStandbys()
@@ -136,7 +137,7 @@ func (m *Member) bindAttachment(a *attachment) {
 	m.media.HandleAttach(request)
 	gatewaylink.SendCommittedData(a.Connection)
 	if m.state.Record.IsRecorder() {
-		r.loop.RunAfter(0, r.confirmRecordingStarts)
+		r.sendRecorderStatus()
 	}
 }
 
@@ -163,6 +164,6 @@ func (a *attachment) sendJoined(joined protocol.Joined, snapshot *wire.Snapshot)
 	}
 	// That saves a message for each join, and for each member of a room that has been taken over.
 	attached.IsAppliedOptional = !joined.IsProvisional && state.Record.MuteVersions == protocol.SourceVersions{} &&
-		!state.Record.DemotedRights.HasAny() && !a.member.mayHaveEarlierToken(a.Request.Attempt)
+		!state.Record.DemotedRights.HasAny() && !a.member.mayHaveEarlierToken(a.Request.Attempt) && !a.room.hasRecorder()
 	a.SendAttached(attached)
 }

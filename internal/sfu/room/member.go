@@ -64,6 +64,8 @@ type Member struct {
 	// isTimeoutPending means that its timeout waits for a write to show that the store is reachable.
 	isTimeoutPending   bool
 	hasJoinedThisOwner bool
+	// hasRecordingNotice means that its client has acknowledged a recorder's entry, and that the room has had one since.
+	hasRecordingNotice bool
 }
 
 // addMember adds the member with record, whose state the caller sets.

@@ -1,17 +1,32 @@
 package room
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/moderation"
 	"github.com/curvato/steadycall/protocol"
 )
 
-// The only stored state of a recording is the recorder's roster entry. A start that waits for a recorder exists only in
-// the owner's memory, and its gateway repeats it to the next owner. See journal/recording.md.
+// A recording is stored in the meeting, as protocol.RoomState.RecordingVersion. It starts in the commit of its first
+// recorder's join, so a start that waits for a recorder exists only in the owner's memory, and its gateway repeats it
+// to the next owner. The recorder's roster entry says that someone records now. See journal/recording-state.md.
+
+// emptyRoomTimeout stops the recording of a room without an admitted member. It outlasts the reload of the only one.
+const emptyRoomTimeout = 15 * time.Second
+
+// roomRecording is the state of a recording that is not stored.
+type roomRecording struct {
+	starts []*recordingStart
+	// emptyTime is since when the recorded room has had no admitted member, or 0.
+	emptyTime eventloop.Time
+	recorder  recorderState
+}
 
 // recordingStart is a protocol.ActionStartRecording that waits for a recorder.
 type recordingStart struct {
@@ -25,17 +40,18 @@ func (r *Room) findRecorder() (protocol.MemberID, *Member) {
 	return id, r.members.Get(id)
 }
 
-// needsRecorder reports whether the room admits a recorder: for a start, or to replace one whose process has ended.
+func (r *Room) isRecordingOn() bool { return r.writer.Staged.GetMeeting().RecordingVersion != 0 }
+
+// needsRecorder reports whether the room admits a recorder: for a start, or to continue its recording.
 func (r *Room) needsRecorder() bool {
 	if r.writer == nil || r.isFollower() {
 		return false
 	}
 	id, recorder := r.findRecorder()
 	if id == 0 {
-		return len(r.recordingStarts) > 0 && r.writer.Staged.GetMemberCount() > 0
+		return (len(r.recording.starts) > 0 || r.isRecordingOn()) && r.writer.Staged.GetMemberCount() > 0
 	}
-	return recorder != nil && recorder.attachment == nil && r.writer.Staged.GetMemberCount() > 1 && !recorder.state.IsLeaving &&
-		(len(r.recordingStarts) > 0 || recorder.state.HasQuit())
+	return recorder != nil && r.writer.Staged.GetMemberCount() > 1 && r.isRecorderLost(recorder)
 }
 
 // ListRecordingRequests returns the names of the rooms that need a recorder.
@@ -56,59 +72,107 @@ func (r *Room) checkRecorderJoin(request *roster.Record) *protocol.Error {
 	return nil
 }
 
-// startRecording answers once a recorder is connected, or after protocol.RecorderJoinTimeout.
+// startRecording answers once a recorder has joined, or after protocol.RecorderJoinTimeout. A refused start has staged nothing.
 func (r *Room) startRecording(operation moderation.Operation, reply func(wire.AdminReply)) {
 	start := &recordingStart{operation, reply}
-	r.recordingStarts = append(r.recordingStarts, start)
-	r.confirmRecordingStarts()
+	r.recording.starts = append(r.recording.starts, start)
+	r.acceptStartsIfRecorded()
 	r.loop.RunAfter(protocol.RecorderJoinTimeout, func() {
-		index := slices.Index(r.recordingStarts, start)
+		index := slices.Index(r.recording.starts, start)
 		if index < 0 || r.isClosed {
 			return
 		}
-		r.recordingStarts = slices.Delete(r.recordingStarts, index, index+1)
-		refusal := &protocol.Error{
-			Code:    protocol.ErrorNoRecorder,
-			Message: fmt.Sprintf("no recorder has joined within %s; 'steadycall record' must be running", protocol.RecorderJoinTimeout),
+		r.recording.starts = slices.Delete(r.recording.starts, index, index+1)
+		message := fmt.Sprintf("no recorder has joined within %s; 'steadycall record' must be running", protocol.RecorderJoinTimeout)
+		if r.isRecordingOn() {
+			message += ", and then continues the recording that was started earlier"
 		}
-		if id, recorder := r.findRecorder(); id != 0 && recorder == nil {
-			refusal = protocol.NewUnavailableError("the recorder's join waits for the store, and may still take effect")
-		}
-		r.replyAfterCommit(wire.AdminReply{Error: refusal}, reply)
+		r.replyAfterCommit(wire.AdminReply{Error: &protocol.Error{Code: protocol.ErrorNoRecorder, Message: message}}, reply)
 	})
 }
 
-// confirmRecordingStarts answers the waiting starts if the recorder has a connection.
-func (r *Room) confirmRecordingStarts() {
-	if r.isClosed || len(r.recordingStarts) == 0 {
+// acceptStartsIfRecorded accepts the waiting starts if the recorder is joining or alive.
+func (r *Room) acceptStartsIfRecorded() {
+	if len(r.recording.starts) == 0 {
 		return
 	}
-	if _, recorder := r.findRecorder(); recorder == nil || recorder.attachment == nil || recorder.state.IsLeaving {
-		return
+	if id, recorder := r.findRecorder(); id != 0 && (recorder == nil || !recorder.state.IsLeaving && !r.isRecorderLost(recorder)) {
+		r.acceptStarts()
 	}
-	starts := r.recordingStarts
-	r.recordingStarts = nil
+}
+
+// acceptStarts stages the waiting starts. It directly precedes the staging of a recorder's join, if that is needed.
+func (r *Room) acceptStarts() {
+	starts := r.recording.starts
+	r.recording.starts = nil
 	for _, start := range starts {
 		if r.writer.Staged.FindCommand(start.operation.ID) == nil {
 			// The change keeps a repetition from undoing a later stop. A room with members refuses none.
 			_ = start.operation.StageFirstChange()
 		}
-		r.confirmStoredCommand(start.reply)
+		r.loop.RunAfter(0, func() {
+			if !r.isClosed {
+				r.confirmStoredCommand(start.reply)
+			}
+		})
 	}
 }
 
-// stageRecordingStop removes the recorder, and refuses the starts that wait for one.
+// stageRecordingState starts or stops the meeting's recording, unless it is so already. The room must have a member.
+func (r *Room) stageRecordingState(action protocol.CommandAction) {
+	if r.isRecordingOn() != (action == protocol.ActionStartRecording) {
+		moderation.StageRecordingState(r.writer, action)
+	}
+}
+
+// stageRecordingEnd stops the recording and removes the recorder. The last change has commandID.
+func (r *Room) stageRecordingEnd(recorderID protocol.MemberID, commandID roster.CommandID) {
+	r.stageRecordingState(protocol.ActionStopRecording)
+	r.writer.StageCommand(commandID, func() { r.writer.StageLeave(recorderID, protocol.LeaveRemoved) })
+}
+
+// stageRecordingStop executes protocol.ActionStopRecording, and refuses the starts that wait for a recorder.
 func (r *Room) stageRecordingStop(operation moderation.Operation) (refusal *protocol.Error) {
 	if id, _ := r.findRecorder(); id != 0 {
-		r.writer.StageCommand(operation.ID, func() { r.writer.StageLeave(id, protocol.LeaveRemoved) })
+		r.stageRecordingEnd(id, operation.ID)
 	} else {
 		refusal = operation.StageFirstChange()
 	}
-	starts := r.recordingStarts
-	r.recordingStarts = nil
+	starts := r.recording.starts
+	r.recording.starts = nil
 	for _, start := range starts {
 		stopError := &protocol.Error{Code: protocol.ErrorNoRecorder, Message: "the recording was stopped before a recorder had joined"}
 		r.replyAfterCommit(wire.AdminReply{Error: stopError}, start.reply)
 	}
 	return refusal
+}
+
+func (r *Room) hasAdmittedMember() bool {
+	for m := range r.members.IterateValues() {
+		if !m.state.Record.IsWaiting && !m.state.Record.IsRecorder() {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Room) runRecordingTick() {
+	if r.writer == nil || r.isFollower() {
+		return
+	}
+	state, now := &r.recording, r.loop.Now()
+	id, recorder := r.findRecorder()
+	if id != 0 {
+		// An earlier release stored only the recorder's entry.
+		r.stageRecordingState(protocol.ActionStartRecording)
+	}
+	if !r.isRecordingOn() || r.writer.Staged.GetMemberCount() == 0 || r.hasAdmittedMember() {
+		state.emptyTime = 0
+	} else if state.emptyTime = cmp.Or(state.emptyTime, now); now.Sub(state.emptyTime) >= emptyRoomTimeout && r.writer.Staged.GetVersion() == r.rosterVersion {
+		r.stageRecordingEnd(id, roster.CommandID{})
+		return
+	}
+	if recorder != nil {
+		r.superviseRecorder(recorder)
+	}
 }

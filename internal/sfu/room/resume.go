@@ -261,4 +261,5 @@ func (r *Room) HandleApplied(applied *wire.Applied) {
 	r.logger.Debug("client applied the roster",
 		"member", applied.MemberID, "rosterVersion", applied.RosterVersion, "left", applied.HasLeft)
 	r.runAfterLoad(func() { r.recordMemberAck(applied) })
+	r.runAfterLoad(func() { r.handleRecordingAck(applied) })
 }

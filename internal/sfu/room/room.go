@@ -133,7 +133,7 @@ type Room struct {
 	ownChangeLimiter  wire.RateLimiter
 	sweepBudget       moderation.SweepBudget
 	serverDataLimiter wire.RateLimiter
-	recordingStarts   []*recordingStart
+	recording         roomRecording
 	// reactions is nil until the first.
 	reactions *reaction.Counter
 	// takeoverTime is 0 unless the room has come from a replica.
@@ -213,6 +213,7 @@ func (r *Room) RunTick() {
 	maps.DeleteFunc(r.commandLimiters, isFull)
 	r.runDataTick()
 	r.broadcastAudience()
+	r.runRecordingTick()
 	r.visitMembers((*Member).runTick)
 	r.encodedRoster = encodedRoster{}
 	r.dropClosedResumes()

@@ -131,6 +131,7 @@ func (r *Room) handleCommit(changes []roster.Change) {
 			m.sendChangedRights()
 		}
 	}
+	r.handleRecorderChanges(changes)
 	r.host.HandleCountChange()
 	r.bindWaitingAttachments()
 }

@@ -84,6 +84,11 @@ func (m *Member) HandleConfirmation() { m.redirection = redirection{} }
 // IsConnected implements room.Media.
 func (m *Member) IsConnected() bool { return m.getSession() != nil && m.getSession().IsPathAlive() }
 
+// HasRecorderMedia implements room.RecorderMedia. It does not read the replica, which can withhold an outage for seconds.
+func (m *Member) HasRecorderMedia() bool {
+	return m.IsConnected() && m.state.Session.Replica != nil && m.getSession().GetUnreachableTime() == 0
+}
+
 // IsOfLaterOwner implements room.Media.
 func (m *Member) IsOfLaterOwner(sessionID uint64) bool { return sessionID > m.section.lastSerial }
 

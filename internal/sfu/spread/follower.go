@@ -191,7 +191,7 @@ func (f *Follower) verifyListing(roster.Header) {
 }
 
 func (f *Follower) buildStatus() *wire.SectionStatus {
-	status := &wire.SectionStatus{Room: f.room, State: f.describeSelf(), Position: f.position}
+	status := &wire.SectionStatus{Room: f.room, State: f.describeSelf(), Position: f.position, HasRecorderMedia: f.Roster.HasRecorderMedia()}
 	if writer := f.Roster.GetWriter(); writer != nil {
 		header := writer.GetHeader()
 		status.Capacity = f.GetCapacity()

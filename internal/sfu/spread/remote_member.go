@@ -100,6 +100,11 @@ func (m *remoteMember) IsConnected() bool {
 	return !isAbsent
 }
 
+// HasRecorderMedia implements room.RecorderMedia.
+func (m *remoteMember) HasRecorderMedia() bool {
+	return !m.section.isSilent(m.section.hub.loop.Now(), statusLifetime) && m.section.status.HasRecorderMedia
+}
+
 // HandleAttach names the section's owner to the member's gateway, whose own lookup would wait for the store.
 func (m *remoteMember) HandleAttach(*wire.Attach) {
 	if s := m.section; !s.isSilent(s.hub.loop.Now(), suspicionTimeout) {

@@ -69,6 +69,8 @@ type Client struct {
 	RoomState     protocol.RoomState
 	Audience      protocol.Audience
 	Reactions     []protocol.Reactions
+	// RecorderStatus is the latest, or nil.
+	RecorderStatus *protocol.RecorderStatus
 	// Changes holds the roster changes applied, and Data the messages received.
 	Changes []protocol.RosterChange
 	Data    []protocol.Data
@@ -305,6 +307,9 @@ func (c *Client) handleMessage(message *protocol.ServerMessage) {
 		c.handleCommandResult(*message.CommandResult)
 	case message.Offer != nil:
 		c.cluster.Loop.RunAfter(c.AnswerDelay, func() { c.handleOffer(message.Offer) })
+	case message.RecorderStatus != nil:
+		c.RecorderStatus = message.RecorderStatus
+		c.sendApplied(c.RosterVersion)
 	case message.Reactions != nil:
 		c.Reactions = append(c.Reactions, *message.Reactions)
 	case message.Speakers != nil:

@@ -1,0 +1,20 @@
+package moderation
+
+import (
+	"cmp"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// StageRecordingState stages the start or stop of the recording without a command. The room must have a member.
+func StageRecordingState(writer *roster.Writer, action protocol.CommandAction) {
+	_ = Operation{Writer: writer, ID: roster.CommandID{Command: protocol.Command{Action: action}}}.stageMeetingChange()
+}
+
+// setRecording applies protocol.ActionStartRecording or protocol.ActionStopRecording. A second start continues the first.
+func setRecording(meeting *roster.Meeting, action protocol.CommandAction) {
+	if meeting.RecordingVersion = cmp.Or(meeting.RecordingVersion, meeting.Version); action == protocol.ActionStopRecording {
+		meeting.RecordingVersion = 0
+	}
+}

@@ -1,0 +1,182 @@
+package room
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/protocol"
+)
+
+const (
+	// After recorderTakeoverTimeout with neither media nor signalling, another recorder may replace a recorder. It
+	// covers two ticks, each of which it acknowledges. After recorderTimeout its entry is removed, which tells the
+	// members that nobody records. Lower values split more recordings into several directories.
+	recorderTakeoverTimeout, recorderTimeout = 2 * time.Second, 4 * time.Second
+	// maxMediaSignAge is how long a failed recorder in a further section can still seem to acknowledge its media.
+	maxMediaSignAge = 2500 * time.Millisecond
+	// noticeBatchDelay lets the acknowledgements of many members share one protocol.RecorderStatus.
+	noticeBatchDelay = 10 * time.Millisecond
+)
+
+// recorderState is what an owner knows of the room's recorders.
+type recorderState struct {
+	// id is that of the latest recorder, and heardTime its latest sign of life, or when this owner first knew of it.
+	id        protocol.MemberID
+	heardTime eventloop.RunningTime
+	// aliveTime is until when it has certainly lived, or 0. A sign of its media is up to maxMediaSignAge old.
+	aliveTime eventloop.RunningTime
+	// predecessor is the state as of that recorder's join, if it continues a recording.
+	predecessor                       *recorderState
+	isStatusPending, isRemovalPending bool
+}
+
+// RecorderMedia is a Media that can belong to a recorder.
+type RecorderMedia interface {
+	// HasRecorderMedia reports whether the recorder has acknowledged its media within about a second.
+	HasRecorderMedia() bool
+}
+
+func (m *Member) hasRecorderMedia() bool {
+	media, canRecord := m.media.(RecorderMedia)
+	return canRecord && media.HasRecorderMedia()
+}
+
+// HasRecorderMedia reports whether this node forwards media to a recorder that acknowledges it.
+func (r *Room) HasRecorderMedia() bool {
+	if r.writer == nil {
+		return false
+	}
+	_, recorder := r.findRecorder()
+	return recorder != nil && recorder.hasRecorderMedia()
+}
+
+// getRecorderSilence returns the time since the recorder's latest sign of life. A new owner starts at 0.
+func (r *Room) getRecorderSilence(recorder *Member) time.Duration {
+	state, now := &r.recording.recorder, r.service.config.GetRunningTime()
+	if state.id != recorder.state.Record.ID {
+		state.id, state.heardTime, state.aliveTime = recorder.state.Record.ID, now, 0
+	}
+	if recorder.hasRecorderMedia() {
+		state.heardTime, state.aliveTime = now, max(state.aliveTime, now.Add(-maxMediaSignAge))
+	}
+	return now.Sub(state.heardTime)
+}
+
+func (r *Room) isRecorderLost(recorder *Member) bool {
+	return r.getRecorderSilence(recorder) > recorderTakeoverTimeout || recorder.state.HasClosedConnection && !recorder.hasRecorderMedia()
+}
+
+// superviseRecorder runs at each tick.
+func (r *Room) superviseRecorder(recorder *Member) {
+	r.sendRecorderStatus()
+	state := &r.recording.recorder
+	if state.isRemovalPending || r.getRecorderSilence(recorder) <= recorderTimeout {
+		return
+	}
+	// A staged leave cannot be withdrawn, so a write first shows that the store is reachable.
+	state.isRemovalPending = true
+	r.writer.StageHeader()
+	r.writer.RunAfterCommit(func() {
+		state.isRemovalPending = false
+		if _, present := r.findRecorder(); present == recorder && r.getRecorderSilence(recorder) > recorderTimeout {
+			r.writer.StageLeave(recorder.state.Record.ID, protocol.LeaveTimeout)
+		}
+	})
+}
+
+// prepareRecorderJoin directly precedes the staging of the join of request.
+func (r *Room) prepareRecorderJoin(request *roster.Record) {
+	if !request.IsRecorder() {
+		return
+	}
+	state := &r.recording.recorder
+	if state.predecessor = nil; r.isRecordingOn() {
+		state.predecessor = &recorderState{heardTime: state.heardTime, aliveTime: state.aliveTime}
+		if state.id == 0 {
+			state.predecessor.heardTime = r.service.config.GetRunningTime()
+		}
+	}
+	r.acceptStarts()
+}
+
+// handleRecorderChanges follows a commit, whose changes the clients have been sent.
+func (r *Room) handleRecorderChanges(changes []roster.Change) {
+	for index := range changes {
+		switch change := &changes[index]; {
+		case !change.Record.IsRecorder() || r.isFollower():
+		case change.Kind == protocol.ChangeJoin:
+			r.visitMembers((*Member).requestNoticeAck)
+		case change.Kind == protocol.ChangeLeave && change.Reason != protocol.LeaveReplaced:
+			for m := range r.members.IterateValues() {
+				m.hasRecordingNotice = false
+			}
+		}
+	}
+}
+
+// lacksNotice reports whether the client may not show the recorder with recorderID. One that has joined after it has
+// had it in its first Joined.
+func (m *Member) lacksNotice(recorderID protocol.MemberID) bool {
+	return m.state.Record.ID < recorderID && !m.hasRecordingNotice
+}
+
+// requestNoticeAck sends a Joined, which every client acknowledges. Any later Joined has the same effect.
+func (m *Member) requestNoticeAck() {
+	id, _ := m.room.findRecorder()
+	if a := m.attachment; a != nil && a.isConfirmed && m.state.Record.Rights.CanPublish && m.lacksNotice(id) {
+		joined := m.newJoined()
+		joined.IsConfirmation = true
+		a.sendJoined(joined, nil)
+	}
+}
+
+// hasRecorder reports whether the room needs the acknowledgement of each Joined.
+func (r *Room) hasRecorder() bool {
+	return r.writer != nil && r.writer.Staged.FindIdentity(protocol.RecorderIdentity) != 0
+}
+
+// handleRecordingAck takes the sign of life of a recorder, or shows that a member's client has the recorder's entry.
+func (r *Room) handleRecordingAck(applied *wire.Applied) {
+	m := r.members.Get(applied.MemberID)
+	id, recorder := r.findRecorder()
+	state := &r.recording.recorder
+	switch {
+	case recorder == nil || m == nil || m.state.Record.RequestID != applied.RequestID:
+	case m == recorder:
+		now := r.service.config.GetRunningTime()
+		state.id, state.heardTime, state.aliveTime = id, now, now
+		r.acceptStartsIfRecorded()
+	case applied.RosterVersion >= uint64(id) && m.state.Record.Rights.HasAny():
+		if m.lacksNotice(id) && !state.isStatusPending {
+			state.isStatusPending = true
+			r.loop.RunAfter(noticeBatchDelay, r.sendRecorderStatus)
+		}
+		m.hasRecordingNotice = true
+	}
+}
+
+func (r *Room) sendRecorderStatus() {
+	state := &r.recording.recorder
+	if state.isStatusPending = false; r.isClosed || r.writer == nil {
+		return
+	}
+	id, recorder := r.findRecorder()
+	if recorder == nil {
+		return
+	}
+	status := &protocol.RecorderStatus{RosterVersion: r.audience.publicVersion}
+	if previous := state.predecessor; previous != nil {
+		aliveTime := cmp.Or(previous.aliveTime, previous.heardTime.Add(-maxMediaSignAge))
+		status.PredecessorAgeMillis = max(r.service.config.GetRunningTime().Sub(aliveTime).Milliseconds(), 1)
+		status.IsPredecessorOlder = previous.aliveTime == 0
+	}
+	for m := range r.members.IterateValues() {
+		if !m.state.Record.IsAudience && m.lacksNotice(id) {
+			status.Unnotified = append(status.Unnotified, m.state.Record.ID)
+		}
+	}
+	recorder.Send(protocol.ServerMessage{RecorderStatus: status})
+}

@@ -1,0 +1,11 @@
+# A waiting guest kept a recording running
+
+**Found by** an independent tester (a model).
+
+**Symptom.** The recording went on after the last member had left.
+
+**Cause.** The recorder ended itself only when its roster was empty.
+
+**Fix.** The room's owner stops the recording after 15 s without an admitted member.
+
+**Tests.** `TestWaitingGuestKeepsNoRecordingRunning` in `internal/sfu/moderation`.
