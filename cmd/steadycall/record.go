@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"os/exec"
 
 	"github.com/spf13/cobra"
 
 	"github.com/curvato/steadycall/internal/recording"
+	"github.com/curvato/steadycall/internal/recording/compose"
 	"github.com/curvato/steadycall/internal/sdk/wsdialer"
 )
 
@@ -25,7 +25,8 @@ func newRecordCommand() *cobra.Command {
 		Use:   "record [ROOM]",
 		Short: "Record the rooms in which a host or the server API starts a recording, or ROOM at once",
 		Long: "Write each recording to a new directory: one WebM file for each source, and manifest.json.\n" +
-			"With ROOM, start its recording and exit when that ends. Ctrl-C ends the recordings and completes their files.\n" +
+			"With ROOM, start its recording and exit when that ends. Ctrl-C stops it.\n" +
+			"Without ROOM, Ctrl-C completes the files, and leaves the recordings to another recorder.\n" +
 			"The admin token is $STEADYCALL_ADMIN_TOKEN, or else is minted from secrets.token_key_files.",
 		Args: cobra.MaximumNArgs(1),
 	}
@@ -63,19 +64,9 @@ func newComposeCommand() *cobra.Command {
 			if height < 180 || height > 2160 || height%2 != 0 {
 				return fmt.Errorf("--height is %d, expected an even number from 180 to 2160", height)
 			}
-			if _, err := os.Lstat(arguments[1]); err == nil {
-				return fmt.Errorf("output file %s exists", arguments[1])
-			}
-			ffmpegArguments, err := recording.BuildComposeArguments(arguments[0], arguments[1], height)
-			if err != nil {
-				return err
-			}
-			ffmpeg := exec.CommandContext(command.Context(), "ffmpeg", append([]string{"-loglevel", "error", "-stats"}, ffmpegArguments...)...)
-			ffmpeg.Stderr = command.ErrOrStderr()
-			if err := ffmpeg.Run(); err != nil {
-				return fmt.Errorf("run ffmpeg: %w", err)
-			}
-			return nil
+			return compose.WriteVideo(command.Context(), compose.Config{
+				Directory: arguments[0], OutputPath: arguments[1], Height: height, Progress: command.ErrOrStderr(),
+			})
 		},
 	}
 	command.Flags().IntVar(&height, "height", 1080, "Height of the 16:9 video in pixels.")

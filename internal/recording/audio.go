@@ -16,6 +16,8 @@ const (
 	// maxAudioError is how far a packet can be from its capture time and still continue the previous one. A lower
 	// value improves lip sync, and corrects more often by a silence or a dropped packet.
 	maxAudioError = 15 * time.Millisecond
+	// In a pause, Opus describes the background noise with frames of at most maxNoiseDuration in all, every 400 ms.
+	minNoiseInterval, maxNoiseDuration = 300 * time.Millisecond, 40 * time.Millisecond
 )
 
 // These Opus packets are silent CELT frames of 20 and 10 ms. They fill every pause, because some players
@@ -33,6 +35,10 @@ type audioState struct {
 	pending []audioPacket
 	// previous is the latest released packet.
 	previous audioPacket
+	// arrivalTime is that of the latest packet, or 0.
+	arrivalTime time.Duration
+	// noiseEndTime ends the latest comfort noise, which is not written.
+	noiseEndTime time.Duration
 }
 
 // follows reports whether p is a later packet of the same spell of sound as other.
@@ -62,23 +68,50 @@ func (t *track) releaseAudio(now time.Duration) error {
 	return nil
 }
 
+// findNoiseEnd returns the end of the comfort noise that starts with packet, which stands alone in a pause, or 0.
+// A decoder would continue that noise until the next such packet, so that between silent frames it is a click.
+func (t *track) findNoiseEnd(packet, previous audioPacket) time.Duration {
+	if previous.ReceivedAudio == nil || packet.captureTime-previous.captureTime < minNoiseInterval {
+		return 0
+	}
+	endTime := packet.captureTime + opus.GetDuration(packet.Data)
+	for _, next := range t.audio.pending {
+		if next.captureTime-endTime > maxNoiseDuration {
+			break
+		}
+		endTime = max(endTime, next.captureTime+opus.GetDuration(next.Data))
+	}
+	if endTime-packet.captureTime > maxNoiseDuration+maxAudioError {
+		return 0
+	}
+	return endTime
+}
+
+// continues reports whether the sender has numbered and dated p as the direct successor of other.
+func (p audioPacket) continues(other audioPacket) bool {
+	return other.ReceivedAudio != nil && p.Slot == other.Slot && p.Sequence == other.Sequence+1 &&
+		time.Duration(p.Timestamp-other.Timestamp)*time.Second/profile.AudioClockRate == opus.GetDuration(other.Data)
+}
+
 func (t *track) writeAudio(packet audioPacket) error {
 	previous, duration := t.audio.previous, opus.GetDuration(packet.Data)
 	t.audio.previous = packet
-	if duration < time.Millisecond || packet.captureTime < 0 {
+	t.audio.noiseEndTime = max(t.audio.noiseEndTime, t.findNoiseEnd(packet, previous))
+	if duration < time.Millisecond || packet.captureTime+duration/2 < t.audio.noiseEndTime {
 		return nil
 	}
 	if t.writer == nil {
+		t.written.addPeriod(packet.captureTime.Truncate(time.Millisecond), packet.captureTime+duration)
 		return t.writeFrame(webm.Frame{Time: packet.captureTime.Truncate(time.Millisecond), Duration: duration, Data: packet.Data})
 	}
-	pause := packet.captureTime - t.endTime
+	pause, previousEnd := packet.captureTime-t.endTime, t.endTime
 	if pause < -maxAudioError {
+		// The clock has been set back, and not just drifted. The file has other sound at this time.
+		if end := packet.captureTime + duration; pause < -maxAudioError-duration && packet.continues(previous) {
+			t.written = t.written.subtract(periodSet{{packet.captureTime, end}})
+			t.lost.addPeriod(packet.captureTime, end)
+		}
 		return nil
-	}
-	// In a silence the sender skips time and no sequence number.
-	lostDuration := time.Duration(packet.Sequence-previous.Sequence-1) * duration
-	if packet.Slot == previous.Slot && lostDuration > 0 && (pause-lostDuration).Abs() < duration {
-		t.Gaps = addGap(t.Gaps, t.endTime, packet.captureTime, GapLost)
 	}
 	for pause > maxAudioError && packet.captureTime-t.endTime >= 5*time.Millisecond {
 		silence := longSilence
@@ -89,5 +122,10 @@ func (t *track) writeAudio(packet audioPacket) error {
 			return err
 		}
 	}
+	// A correction of the clock leaves a silence in which nothing is missing.
+	if !packet.continues(previous) || pause > maxProofDelay {
+		previousEnd = t.endTime
+	}
+	t.written.addPeriod(previousEnd, t.endTime+duration)
 	return t.writeFrame(webm.Frame{Time: t.endTime, Duration: duration, Data: packet.Data})
 }

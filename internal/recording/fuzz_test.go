@@ -1,33 +1,14 @@
 package recording
 
 import (
-	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/curvato/steadycall/internal/recording/webm/webmtest"
 	"github.com/curvato/steadycall/protocol"
 )
-
-func FuzzManifest(f *testing.F) {
-	f.Add([]byte(`{"durationMs":9000,"tracks":[{"source":"microphone","file":"1.webm","durationMs":20},` +
-		`{"identity":"ada","source":"camera","file":"2.webm","startMs":5,"durationMs":20,"gaps":[{"startMs":1,"endMs":2,"reason":"off"}]}]}`))
-	directory := f.TempDir()
-	f.Fuzz(func(t *testing.T, text []byte) {
-		if err := os.WriteFile(filepath.Join(directory, manifestName), text, fileMode); err != nil {
-			t.Fatal(err)
-		}
-		arguments, _ := BuildComposeArguments(directory, "output.mp4", 360)
-		for index, argument := range arguments {
-			if argument == "-i" && !strings.HasPrefix(arguments[index+1], "file:"+directory) {
-				t.Fatalf("input %q is outside %s", arguments[index+1], directory)
-			}
-		}
-	})
-}
 
 // FuzzFrames reads each frame as its kind, its capture time in 20 ms from now, its size, and its data.
 func FuzzFrames(f *testing.F) {
@@ -42,7 +23,7 @@ func FuzzFrames(f *testing.F) {
 				audio.Data = data
 				recording.addInput(audio)
 			} else {
-				video := newVideo(1, captureTime, 0)
+				video := newVideo(captureTime, 0)
 				video.IsKeyframe, video.Data = kind == 1, data
 				recording.addInput(video)
 			}

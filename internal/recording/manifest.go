@@ -36,7 +36,8 @@ const (
 	SourceScreenAudio Source = "screen-audio"
 )
 
-func (s Source) isVideo() bool { return s == SourceCamera || s == SourceScreen }
+// IsVideo reports whether the source has pictures instead of sound.
+func (s Source) IsVideo() bool { return s == SourceCamera || s == SourceScreen }
 
 // GapReason is one of the constants below, or a protocol.PauseReason.
 type GapReason string
@@ -49,12 +50,16 @@ const (
 	GapNoSlot = GapReason(protocol.PauseNoSlot)
 	// GapNoMedia means that a video was on, and that no frame arrived.
 	GapNoMedia GapReason = "no-media"
-	// GapLost means that audio packets did not arrive.
+	// GapLost means that audio packets may not have arrived, or that frames could not be stored.
 	GapLost GapReason = "lost"
+	// GapNoNotice means that the member's client had not acknowledged the recorder's entry.
+	GapNoNotice GapReason = "no-notice"
 )
 
-// The reasons for a Gap of the Manifest, in which any audio may be missing.
+// The reasons for a Gap of the Manifest, in which any source may be missing. The limits also name the Gaps of a Track.
 const (
+	// GapNoRecorder precedes the start, and has negative times. It follows the previous recorder's files.
+	GapNoRecorder GapReason = "no-recorder"
 	// GapInterruption is a failure of a node, or of the recorder's link.
 	GapInterruption GapReason = "interruption"
 	// GapSpeakerLimit means that profile.MaxAudibleCount microphones were audible, and that more were on.
@@ -65,10 +70,12 @@ const (
 
 // Manifest describes one recording. Its times in milliseconds are relative to StartTime.
 type Manifest struct {
-	Room           string    `json:"room"`
-	StartTime      time.Time `json:"startTime"`
-	DurationMillis int64     `json:"durationMs"`
-	Status         Status    `json:"status"`
+	Room string `json:"room"`
+	// RecordingVersion is that of protocol.RoomState. The directories of one recording have the same.
+	RecordingVersion uint64    `json:"recordingVersion,omitempty"`
+	StartTime        time.Time `json:"startTime"`
+	DurationMillis   int64     `json:"durationMs"`
+	Status           Status    `json:"status"`
 	// EndReason says in words why a recording is complete or has failed.
 	EndReason string   `json:"endReason,omitempty"`
 	Tracks    []*Track `json:"tracks"`
@@ -93,22 +100,6 @@ type Gap struct {
 	StartMillis int64     `json:"startMs"`
 	EndMillis   int64     `json:"endMs"`
 	Reason      GapReason `json:"reason"`
-}
-
-// maxGapDistance is the longest time between two gaps with one reason that are listed as one. It bounds their number.
-const maxGapDistance = 500 * time.Millisecond
-
-// addGap appends a gap, or extends a recent one that has the same reason.
-func addGap(gaps []Gap, start, end time.Duration, reason GapReason) []Gap {
-	added := Gap{StartMillis: max(start.Milliseconds(), 0), EndMillis: end.Milliseconds(), Reason: reason}
-	// The gaps of the Manifest's three reasons can overlap.
-	for index := len(gaps) - 1; index >= max(len(gaps)-3, 0); index-- {
-		if gap := &gaps[index]; gap.Reason == reason && added.StartMillis-gap.EndMillis <= maxGapDistance.Milliseconds() {
-			gap.StartMillis, gap.EndMillis = min(gap.StartMillis, added.StartMillis), max(gap.EndMillis, added.EndMillis)
-			return gaps
-		}
-	}
-	return append(gaps, added)
 }
 
 // ReadManifest returns the manifest of the recording in directory.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/client"
+	"github.com/curvato/steadycall/internal/sdk"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -14,22 +15,28 @@ const (
 	tickInterval = 100 * time.Millisecond
 	// keyframeInterval bounds the video that a player decodes for a seek. A shorter one costs every viewer more keyframes.
 	keyframeInterval = 10 * time.Second
-	// requestTimeout bounds the join and the leave, and mediaTimeout the wait for the first media session.
+	// requestTimeout bounds the join and the leave.
 	requestTimeout = 10 * time.Second
-	mediaTimeout   = 20 * time.Second
-	// emptyRoomTimeout outlasts the reload of a room's only member.
-	emptyRoomTimeout = 15 * time.Second
+	// After mediaTimeout without a packet from its node, the recorder leaves the room to another.
+	mediaTimeout = 30 * time.Second
+	// maxStartDelay bounds the wait for the media session and for the members' notices. Only what is still missing
+	// then is a gap, and the recording begins that much later.
+	maxStartDelay = 500 * time.Millisecond
 	// maxQueuedInputs covers a stall of the disk for about 20 s, in a room at both limits.
 	maxQueuedInputs = 1 << 15
 )
 
-var errSlowDisk = fmt.Errorf("the disk is too slow: %d frames wait to be written", maxQueuedInputs)
+var (
+	errSlowDisk = fmt.Errorf("the disk is too slow: %d frames wait to be written", maxQueuedInputs)
+	errRoomLost = errors.New("the recorder has lost the room")
+)
 
 // endReasons has the leaves that complete a recording.
 var endReasons = map[protocol.LeaveReason]string{
 	protocol.LeaveRemoved:   "the recording was stopped",
 	protocol.LeaveRoomEnded: "the meeting was ended",
 	protocol.LeaveReplaced:  "another recorder has taken over",
+	protocol.LeaveTimeout:   "the recorder was cut off from the room",
 }
 
 // input is an argument of session.handleInput, with its arrival time.
@@ -99,24 +106,62 @@ func (r *recorder) run(ctx context.Context) error {
 	return <-finished
 }
 
+// waitForStart sets the recording's start time. It discards the media before it, and returns an event that has ended the wait.
+func (r *recorder) waitForStart() (pending []input) {
+	defer func() { r.session.setStartTime(client.ReadClock()) }()
+	timeout, isConnected := time.After(maxStartDelay), false
+	for !isConnected || r.session.awaitsNotices() {
+		select {
+		case <-timeout:
+			return pending
+		case next := <-r.inputs:
+			switch next.value.(type) {
+			case *client.ReceivedAudio, *client.ReceivedVideo, sdk.ActivityReported:
+				isConnected = true
+				continue
+			case client.Closed:
+				return append(pending, next)
+			case sdk.RecorderStatusReceived:
+				// The age of the predecessor refers to its arrival.
+				pending = append(pending[:0], next)
+			}
+			// An event at time 0 writes no file.
+			_ = r.session.handleInput(0, next.value)
+		}
+	}
+	return pending
+}
+
+// explainEnd returns the results of writeInputs for a Room that has ended.
+func (r *recorder) explainEnd(event client.Closed) (endReason string, err error) {
+	switch {
+	case event.Error == nil || endReasons[event.Error.LeaveReason] == "":
+		return "", fmt.Errorf("%w: %w", errRoomLost, r.room.GetError())
+	case event.Error.LeaveReason == protocol.LeaveRemoved && r.session.isRoomEmpty():
+		return "everyone has left", nil
+	default:
+		return endReasons[event.Error.LeaveReason], nil
+	}
+}
+
 func (r *recorder) writeInputs(ctx context.Context) (endReason string, err error) {
+	for _, next := range r.waitForStart() {
+		if event, isClosed := next.value.(client.Closed); isClosed {
+			return r.explainEnd(event)
+		}
+		_ = r.session.handleInput(1, next.value)
+	}
 	ticks, keyframeTicks := time.Tick(tickInterval), time.Tick(keyframeInterval)
-	hasConnected, occupiedTime := false, time.Duration(0)
-	for err == nil {
+	var requestTime time.Duration
+	for err = r.updateSubscription(0); err == nil; {
 		select {
 		case <-ctx.Done():
 			return "the recorder was shut down", r.drainInputs()
 		case <-r.overflow:
 			return "", errSlowDisk
 		case next := <-r.inputs:
-			switch event := next.value.(type) {
-			case client.Closed:
-				if event.Error != nil && endReasons[event.Error.LeaveReason] != "" {
-					return endReasons[event.Error.LeaveReason], nil
-				}
-				return "", fmt.Errorf("the recorder has lost the room: %w", r.room.GetError())
-			case client.SessionConnected:
-				hasConnected = true
+			if event, isClosed := next.value.(client.Closed); isClosed {
+				return r.explainEnd(event)
 			}
 			err = r.handleInput(next)
 		case <-keyframeTicks:
@@ -127,14 +172,13 @@ func (r *recorder) writeInputs(ctx context.Context) (endReason string, err error
 			if len(r.inputs) == 0 {
 				now = r.getElapsedTime()
 			}
-			if !r.session.isRoomEmpty() {
-				occupiedTime = now
+			if now-r.session.coverage.reportTime > mediaTimeout {
+				return "", fmt.Errorf("no media for %s; the recorder must reach the nodes by UDP", mediaTimeout)
 			}
-			if now-occupiedTime > emptyRoomTimeout {
-				return "everyone has left", nil
-			}
-			if !hasConnected && now > mediaTimeout {
-				return "", fmt.Errorf("no media connection after %s; the recorder must reach the nodes by UDP", mediaTimeout)
+			// A node ignores a request that closely follows a keyframe.
+			if r.session.needsKeyframes && now-requestTime >= time.Second {
+				r.session.needsKeyframes, requestTime = false, now
+				r.room.RequestKeyframes()
 			}
 			err = errors.Join(r.updateSubscription(now), r.session.handleTick(now))
 		}
@@ -143,7 +187,7 @@ func (r *recorder) writeInputs(ctx context.Context) (endReason string, err error
 }
 
 func (r *recorder) handleInput(next input) error {
-	r.inputTime = next.arrivalTime.Sub(r.session.startTime)
+	r.inputTime = max(next.arrivalTime.Sub(r.session.startTime), 1)
 	return r.session.handleInput(r.inputTime, next.value)
 }
 

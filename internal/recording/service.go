@@ -1,10 +1,13 @@
 package recording
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,10 +17,13 @@ import (
 )
 
 const (
-	// pollInterval adds to the time of a start. Each poll costs every node one message.
-	pollInterval = 250 * time.Millisecond
-	// pollTimeout lets a poll of the next gateway meet protocol.RecorderJoinTimeout.
+	// pollInterval adds to the time of a start. Each poll costs every node one message. A recorder polls its gateways in
+	// turn, and each at least every maxPollInterval, since any of them may be cut off from the room's node.
+	pollInterval, maxPollInterval = 250 * time.Millisecond, time.Second
+	// pollTimeout lets a further poll meet protocol.RecorderJoinTimeout.
 	pollTimeout = 2 * time.Second
+	// failureDelay follows a recording that has failed on this machine, as on a full disk, and leaves its room to other recorders.
+	failureDelay = 30 * time.Second
 )
 
 // Config configures a recorder.
@@ -31,31 +37,43 @@ type Config struct {
 	Logger       *slog.Logger
 }
 
-// poller asks for the rooms that need a recorder, and changes its gateway after each failure.
-type poller struct {
-	Config
-
-	urlIndex int
-}
-
-func (p *poller) callAPI(ctx context.Context, url string, result any, name string, values ...string) error {
-	token, err := p.GetAdminToken()
+func (c Config) callAPI(ctx context.Context, url string, result any, name string, values ...string) error {
+	token, err := c.GetAdminToken()
 	if err != nil {
 		return err
 	}
 	return admin.Client{URL: url, Token: token}.Call(ctx, result, name, values...)
 }
 
-func (p *poller) listRequests(ctx context.Context) (requests []protocol.RecordingRequest, err error) {
-	for range p.URLs {
-		pollContext, cancel := context.WithTimeout(ctx, pollTimeout)
-		err = p.callAPI(pollContext, p.URLs[p.urlIndex], &requests, "recording-requests")
-		if cancel(); err == nil {
-			return requests, nil
-		}
-		p.urlIndex = (p.urlIndex + 1) % len(p.URLs)
+// pollResult is one gateway's list of the rooms that need a recorder.
+type pollResult struct {
+	url      string
+	requests []protocol.RecordingRequest
+	err      error
+}
+
+// pollGateways polls every gateway on its own until ctx ends, with about interval between two polls of any.
+func (c Config) pollGateways(ctx context.Context, interval time.Duration) <-chan pollResult {
+	results, period := make(chan pollResult), min(interval*time.Duration(len(c.URLs)), maxPollInterval)
+	for index, url := range c.URLs {
+		go func() {
+			time.Sleep(period * time.Duration(index) / time.Duration(len(c.URLs)))
+			for ticks := time.Tick(period); ; <-ticks {
+				pollContext, cancel := context.WithTimeout(ctx, pollTimeout)
+				result := pollResult{url: url}
+				if err := c.callAPI(pollContext, url, &result.requests, "recording-requests"); err != nil {
+					result.err = fmt.Errorf("list the recording requests: %w", err)
+				}
+				cancel()
+				select {
+				case results <- result:
+				case <-ctx.Done():
+					return
+				}
+			}
+		}()
 	}
-	return nil, fmt.Errorf("list the recording requests: %w", err)
+	return results
 }
 
 // isCredentialError reports whether no repetition of a request can succeed.
@@ -107,74 +125,111 @@ func Serve(ctx context.Context, config Config) error {
 	config.Logger.Info("waiting for recordings to start", "outputDirectory", config.OutputDirectory)
 	var recordings sync.WaitGroup
 	defer recordings.Wait()
-	p, activeRooms, endedRooms := poller{Config: config}, map[string]bool{}, make(chan string, config.MaxRoomCount)
-	for ticks, isFailing, isFull := time.Tick(pollInterval), false, false; ; {
-		requests, err := p.listRequests(ctx)
-		if isCredentialError(err) {
-			config.Logger.Error("no further recording can start", "error", err)
-			return err
+	pollContext, stopPolling := context.WithCancel(ctx)
+	defer stopPolling()
+	results, endings := config.pollGateways(pollContext, pollInterval), make(chan recordingEnd, config.MaxRoomCount)
+	activeRooms, retryTimes, failingURLs, isFull := map[string]bool{}, map[string]time.Time{}, map[string]bool{}, false
+	for {
+		var result pollResult
+		select {
+		case <-ctx.Done():
+			return nil
+		case end := <-endings:
+			delete(activeRooms, end.room)
+			retryTimes[end.room], isFull = time.Now().Add(end.retryDelay), false
+			continue
+		case result = <-results:
 		}
-		if err != nil && !isFailing && ctx.Err() == nil {
-			config.Logger.Error("no gateway answers", "error", err)
+		if isCredentialError(result.err) {
+			config.Logger.Error("no further recording can start", "error", result.err)
+			return result.err
 		}
-		for isFailing = err != nil; len(endedRooms) > 0; isFull = false {
-			delete(activeRooms, <-endedRooms)
+		if result.err != nil && !failingURLs[result.url] && ctx.Err() == nil {
+			config.Logger.Error("a gateway does not answer", "url", result.url, "error", result.err)
 		}
-		for _, request := range requests {
-			switch {
-			case activeRooms[request.Room]:
+		failingURLs[result.url] = result.err != nil
+		maps.DeleteFunc(retryTimes, func(_ string, retryTime time.Time) bool { return time.Now().After(retryTime) })
+		for _, request := range result.requests {
+			switch _, isDelayed := retryTimes[request.Room]; {
+			case activeRooms[request.Room] || isDelayed:
 			case len(activeRooms) < config.MaxRoomCount:
 				activeRooms[request.Room] = true
-				recordings.Go(func() {
-					if _, err := config.recordRequest(ctx, request); err != nil {
-						config.Logger.Error("recording failed", "error", err)
-					}
-					endedRooms <- request.Room
-				})
+				recordings.Go(func() { endings <- config.serveRequest(ctx, request) })
 			case !isFull:
 				isFull = true
 				config.Logger.Warn("a recording is left to other recorders", "room", request.Room, "maxRooms", config.MaxRoomCount)
 			}
 		}
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-ticks:
-		}
 	}
 }
 
-// RecordRoom starts a recording of room, and returns when it has ended.
+// recordingEnd says when this recorder may take room again.
+type recordingEnd struct {
+	room       string
+	retryDelay time.Duration
+}
+
+func (c Config) serveRequest(ctx context.Context, request protocol.RecordingRequest) recordingEnd {
+	end := recordingEnd{room: request.Room}
+	if hasJoined, err := c.recordRequest(ctx, request); err != nil {
+		c.Logger.Error("recording failed", "error", err)
+		if end.retryDelay = maxPollInterval; hasJoined && !errors.Is(err, errRoomLost) {
+			end.retryDelay = failureDelay
+		}
+	}
+	return end
+}
+
+// RecordRoom starts a recording of room, and returns when this recorder's part has ended. The end of ctx stops the recording.
 func RecordRoom(ctx context.Context, config Config, room string) error {
 	if err := config.check(); err != nil {
 		return err
 	}
-	p := poller{Config: config}
-	if _, err := p.listRequests(ctx); err != nil {
-		return err
-	}
-	started := make(chan error, 1)
-	go func(url string) {
-		started <- p.callAPI(ctx, url, &wire.Enforcement{}, string(protocol.ActionStartRecording), room)
-	}(p.URLs[p.urlIndex])
-	for ticks := time.Tick(pollInterval / 5); ; {
+	pollContext, stopPolling := context.WithCancel(ctx)
+	defer stopPolling()
+	results, started := config.pollGateways(pollContext, pollInterval/5), make(chan error, 1)
+	for isStarting, failingURLs := false, map[string]bool{}; ; {
+		var result pollResult
 		select {
+		case <-ctx.Done():
+			return ctx.Err()
 		case err := <-started:
-			if err == nil {
-				err = errors.New("another recorder records it")
-			}
-			return fmt.Errorf("start to record room %q: %w", room, err)
-		case <-ticks:
+			return fmt.Errorf("start to record room %q: %w", room, cmp.Or(err, errors.New("another recorder records it")))
+		case result = <-results:
 		}
-		// The start's own result reports a lasting failure.
-		requests, _ := p.listRequests(ctx)
-		for _, request := range requests {
-			if request.Room != room {
-				continue
+		// Once it has been sent, the start's own result reports a lasting failure.
+		if result.err != nil && !isStarting {
+			if failingURLs[result.url] = true; !slices.ContainsFunc(config.URLs, func(url string) bool { return !failingURLs[url] }) {
+				return result.err
 			}
-			if hasJoined, err := config.recordRequest(ctx, request); hasJoined || err != nil {
+		} else if !isStarting {
+			isStarting = true
+			go func() {
+				started <- config.callAPI(ctx, result.url, &wire.Enforcement{}, string(protocol.ActionStartRecording), room)
+			}()
+		}
+		if index := slices.IndexFunc(result.requests, func(request protocol.RecordingRequest) bool { return request.Room == room }); index >= 0 {
+			if hasJoined, err := config.recordUntilStop(ctx, result.requests[index]); hasJoined || err != nil {
 				return err
 			}
 		}
 	}
+}
+
+// recordUntilStop is recordRequest, except that the end of ctx first stops the recording, which another recorder would continue.
+func (c Config) recordUntilStop(ctx context.Context, request protocol.RecordingRequest) (hasJoined bool, err error) {
+	recordingContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() {
+		defer cancel()
+		for _, url := range c.URLs {
+			stopContext, cancelStop := context.WithTimeout(recordingContext, pollTimeout)
+			err := c.callAPI(stopContext, url, &wire.Enforcement{}, string(protocol.ActionStopRecording), request.Room)
+			if cancelStop(); err == nil || recordingContext.Err() != nil {
+				return
+			}
+			c.Logger.Warn("the recording may still be on", "room", request.Room, "error", err)
+		}
+	})()
+	return c.recordRequest(recordingContext, request)
 }

@@ -3,11 +3,11 @@ package recording
 import (
 	"cmp"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/client"
 	"github.com/curvato/steadycall/internal/media/profile"
+	"github.com/curvato/steadycall/internal/sdk"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -20,20 +20,9 @@ const (
 	audibleTime = 500 * time.Millisecond
 	// maxSustainedGap is below the 400 ms between the packets of comfort noise.
 	maxSustainedGap = 200 * time.Millisecond
-	// maxUnreportedInterruption is the longest one without a client.AudioInterrupted.
-	maxUnreportedInterruption = 250 * time.Millisecond
 	// maxCaptureLead keeps a sender with a wrong clock from moving its file's end into the future.
 	maxCaptureLead = time.Second
 )
-
-// member has the tracks of one roster entry. Its media can precede that entry.
-type member struct {
-	protocol.Member
-
-	tracks map[Source]*track
-	// leaveTime is 0 while the member is in the roster, and speechTime until it has spoken.
-	leaveTime, speechTime time.Duration
-}
 
 // session turns the events and frames of a Room into files. It reads no clock, and its times are relative to startTime.
 type session struct {
@@ -42,44 +31,56 @@ type session struct {
 	startTime client.Time
 	// tracks is in creation order.
 	tracks []*track
-	// members keeps a former member until leaveDelay has passed.
-	members map[protocol.MemberID]*member
+	// members keeps a former member until leaveDelay has passed, and formerMembers its entry from then on.
+	members       map[protocol.MemberID]*member
+	formerMembers map[protocol.MemberID]protocol.Member
+	ownID         protocol.MemberID
+	coverage      roomCoverage
+	// needsKeyframes means that a frame has been discarded for lack of a keyframe from after its member's notice.
+	needsKeyframes bool
 	// lastAudioTimes holds the arrival of the latest packet of each audible track.
 	lastAudioTimes map[*track]time.Duration
 	// tiles is the subscription, and pauses the node's state of it.
 	tiles         []protocol.Tile
 	pauses        map[protocol.Track]protocol.PauseReason
 	audienceCount int
-	nextFlushTime time.Duration
+	// tickTime is that of the latest tick.
+	tickTime, nextFlushTime time.Duration
 }
 
 func newSession(directory *directory, room string, startTime client.Time) *session {
-	return &session{
-		directory: directory, startTime: startTime,
-		manifest: Manifest{Room: room, StartTime: time.Unix(0, int64(startTime)).UTC(), Status: StatusRecording, Gaps: []Gap{}},
-		members:  map[protocol.MemberID]*member{}, lastAudioTimes: map[*track]time.Duration{}, pauses: map[protocol.Track]protocol.PauseReason{},
+	s := &session{
+		directory: directory, manifest: Manifest{Room: room, Status: StatusRecording}, coverage: newRoomCoverage(),
+		members: map[protocol.MemberID]*member{}, formerMembers: map[protocol.MemberID]protocol.Member{},
+		lastAudioTimes: map[*track]time.Duration{}, pauses: map[protocol.Track]protocol.PauseReason{},
 	}
+	s.setStartTime(startTime)
+	return s
+}
+
+// setStartTime may follow events at time 0.
+func (s *session) setStartTime(startTime client.Time) {
+	s.startTime, s.manifest.StartTime = startTime, time.Unix(0, int64(startTime)).UTC()
 }
 
 // handleInput takes a client.Event, a *client.ReceivedAudio or a *client.ReceivedVideo.
 func (s *session) handleInput(now time.Duration, input any) error {
 	switch input := input.(type) {
 	case *client.ReceivedAudio:
-		source := SourceMicrophone
-		if input.IsScreen {
-			source = SourceScreenAudio
-		}
-		t := s.acquireTrack(now, s.acquireMember(now, input.MemberID), source)
-		// Comfort noise displaces no speaker.
-		if pending := t.audio.pending; input.IsScreen || len(pending) > 0 && now-pending[len(pending)-1].arrivalTime < maxSustainedGap {
-			s.lastAudioTimes[t] = now
-		}
-		t.queueAudio(audioPacket{input, s.getCaptureTime(now, input.CaptureTime), now})
+		s.handleAudio(now, input)
 	case *client.ReceivedVideo:
-		if source := Source(input.Source); source.isVideo() {
-			return s.acquireTrack(now, s.acquireMember(now, input.MemberID), source).writeVideo(s.getCaptureTime(now, input.CaptureTime), input)
+		return s.handleVideo(now, input)
+	case sdk.ActivityReported:
+		s.handleActivity(now, input.Packet)
+	case sdk.RecorderStatusReceived:
+		s.handleNotices(now, input.Status.Unnotified)
+		if age := time.Duration(input.Status.PredecessorAgeMillis) * time.Millisecond; age > 0 && now > 0 {
+			s.notePredecessor(now-age, !input.Status.IsPredecessorOlder)
 		}
+	case client.RoomStateChanged:
+		s.manifest.RecordingVersion = cmp.Or(s.manifest.RecordingVersion, input.State.RecordingVersion)
 	case client.Joined:
+		s.ownID = input.MemberID
 		return s.replaceMembers(now, input.Members)
 	case client.RosterReplaced:
 		return s.replaceMembers(now, input.Members)
@@ -87,8 +88,7 @@ func (s *session) handleInput(now time.Duration, input any) error {
 		if change := input.Change; change.Kind != protocol.ChangeLeave {
 			s.putMember(now, change.Member)
 		} else if m := s.members[change.Member.ID]; m != nil {
-			m.leaveTime = now
-			s.updateReasons(now, m)
+			s.markLeft(now, m)
 		}
 	case client.AudienceChanged:
 		s.audienceCount = input.Audience.Count
@@ -96,123 +96,58 @@ func (s *session) handleInput(now time.Duration, input any) error {
 		s.handleSlots(now, input.Slots)
 	case client.SpeakersChanged:
 		for _, id := range input.Speakers.Active {
-			s.acquireMember(now, id).speechTime = now
+			if m := s.members[id]; m != nil {
+				m.speechTime = now
+			}
 		}
 	case client.TakenOver:
-		s.manifest.Gaps = addGap(s.manifest.Gaps, now-maxUnreportedInterruption, now, GapInterruption)
-	case client.AudioInterrupted:
-		s.manifest.Gaps = addGap(s.manifest.Gaps, input.StartTime.Sub(s.startTime), input.EndTime.Sub(s.startTime), GapInterruption)
+		s.coverage.isTakenOver = true
 	}
 	return nil
+}
+
+func (s *session) handleAudio(now time.Duration, frame *client.ReceivedAudio) {
+	source := SourceMicrophone
+	if frame.IsScreen {
+		source = SourceScreenAudio
+	}
+	m, captureTime := s.acquireMember(now, frame.MemberID), s.getCaptureTime(now, frame.CaptureTime)
+	t := s.acquireTrack(now, m, source)
+	// Comfort noise displaces no speaker.
+	if frame.IsScreen || t.audio.arrivalTime != 0 && now-t.audio.arrivalTime < maxSustainedGap {
+		s.lastAudioTimes[t] = now
+	}
+	if t.audio.arrivalTime = now; captureTime >= m.noticeTime {
+		t.queueAudio(audioPacket{frame, captureTime, now})
+	}
+}
+
+func (s *session) handleVideo(now time.Duration, frame *client.ReceivedVideo) error {
+	source := Source(frame.Source)
+	if !source.IsVideo() {
+		return nil
+	}
+	m, captureTime := s.acquireMember(now, frame.MemberID), s.getCaptureTime(now, frame.CaptureTime)
+	t := s.acquireTrack(now, m, source)
+	// The notice has preceded its acknowledgement, so an error of the clock need not cost a keyframe.
+	if frame.IsKeyframe {
+		t.video.slot, t.video.hasKeyframe = frame.Slot, captureTime >= m.noticeTime-proofTolerance
+	}
+	if !t.video.hasKeyframe || frame.Slot != t.video.slot {
+		s.needsKeyframes = s.needsKeyframes || !t.video.hasKeyframe
+		return nil
+	}
+	return t.writeVideo(captureTime, frame)
 }
 
 func (s *session) getCaptureTime(now time.Duration, captureTime client.Time) time.Duration {
 	return min(captureTime.Sub(s.startTime), now+maxCaptureLead)
 }
 
-// acquireMember adds an unknown member as one that has just left, until the roster lists it.
-func (s *session) acquireMember(now time.Duration, id protocol.MemberID) *member {
-	m := s.members[id]
-	if m == nil {
-		m = &member{Member: protocol.Member{ID: id}, tracks: map[Source]*track{}}
-		s.members[id] = m
-	}
-	if m.Identity == "" || m.leaveTime != 0 {
-		m.leaveTime = now
-	}
-	return m
-}
-
-func (s *session) acquireTrack(now time.Duration, m *member, source Source) *track {
-	if m.tracks[source] == nil {
-		t := &track{Track: Track{MemberID: m.ID, Identity: m.Identity, Name: m.Name, Source: source}, directory: s.directory, index: len(s.tracks) + 1}
-		if source.isVideo() {
-			t.setOpenGap(now, GapNoMedia)
-		}
-		m.tracks[source], s.tracks = t, append(s.tracks, t)
-	}
-	return m.tracks[source]
-}
-
-func (s *session) putMember(now time.Duration, entry protocol.Member) {
-	if entry.IsRecorder() {
-		return
-	}
-	m := s.acquireMember(now, entry.ID)
-	m.Member, m.leaveTime = entry, 0
-	for _, source := range []Source{SourceMicrophone, SourceCamera, SourceScreen} {
-		if m.isPublishing(source) {
-			s.acquireTrack(now, m, source)
-		}
-	}
-	for _, t := range m.tracks {
-		t.Identity, t.Name = entry.Identity, entry.Name
-	}
-	s.updateReasons(now, m)
-}
-
-func (s *session) replaceMembers(now time.Duration, entries []protocol.Member) (err error) {
-	identities := map[protocol.MemberID]string{}
-	for _, entry := range entries {
-		identities[entry.ID] = entry.Identity
-	}
-	for id, m := range s.members {
-		identity, isListed := identities[id]
-		if m.Identity == "" || m.Identity == identity {
-			continue
-		}
-		m.leaveTime = now
-		// After a loss of the store, the ID can name someone else.
-		if s.updateReasons(now, m); isListed {
-			err = cmp.Or(err, s.removeMember(m))
-		}
-	}
-	for _, entry := range entries {
-		s.putMember(now, entry)
-	}
-	return err
-}
-
-func (s *session) removeMember(m *member) (err error) {
-	delete(s.members, m.ID)
-	for source, t := range m.tracks {
-		delete(s.pauses, protocol.Track{MemberID: m.ID, Source: protocol.Source(source)})
-		err = cmp.Or(err, t.finish())
-	}
-	return err
-}
-
-func (m *member) isPublishing(source Source) bool {
-	switch source {
-	case SourceMicrophone:
-		return m.leaveTime == 0 && m.Publishing.Microphone
-	case SourceCamera:
-		return m.leaveTime == 0 && m.Publishing.Camera
-	default:
-		return m.leaveTime == 0 && m.Publishing.Screen
-	}
-}
-
-func (s *session) updateReasons(now time.Duration, m *member) {
-	for source, t := range m.tracks {
-		switch {
-		case m.Identity == "":
-		case m.leaveTime != 0:
-			t.setReason(now, GapLeft)
-		case !m.isPublishing(source):
-			t.setReason(now, GapOff)
-		default:
-			t.setReason(now, GapReason(s.pauses[protocol.Track{MemberID: m.ID, Source: protocol.Source(source)}]))
-		}
-	}
-}
-
-// isRoomEmpty reports whether the recorder is the only member.
-func (s *session) isRoomEmpty() bool { return len(s.members) == 0 && s.audienceCount == 0 }
-
 // handleTick writes what is due.
 func (s *session) handleTick(now time.Duration) (err error) {
 	s.noteAudioLimits(now)
+	s.tickTime = now
 	isFlushDue := now >= s.nextFlushTime
 	for _, m := range s.members {
 		for _, t := range m.tracks {
@@ -220,7 +155,7 @@ func (s *session) handleTick(now time.Duration) (err error) {
 				err = cmp.Or(err, t.flush())
 			}
 		}
-		if m.leaveTime != 0 && now-m.leaveTime > leaveDelay {
+		if m.hasLeft && now-m.leaveTime > leaveDelay {
 			err = cmp.Or(err, s.removeMember(m))
 		}
 	}
@@ -251,7 +186,7 @@ func (s *session) noteAudioLimits(now time.Duration) {
 			}
 		}
 		if audibleCount >= limit.count && publisherCount > limit.count {
-			s.manifest.Gaps = addGap(s.manifest.Gaps, now-tickInterval, now, limit.reason)
+			s.coverage.periods[limit.reason].addPeriod(max(min(now-tickInterval, s.tickTime), 0), now)
 		}
 	}
 }
@@ -259,19 +194,15 @@ func (s *session) noteAudioLimits(now time.Duration) {
 func (s *session) writeManifest(now time.Duration) error {
 	s.manifest.DurationMillis, s.manifest.Tracks = now.Milliseconds(), make([]*Track, len(s.tracks))
 	for index, t := range s.tracks {
-		described := t.describe(now)
-		slices.SortStableFunc(described.Gaps, compareGaps)
-		s.manifest.Tracks[index] = described
+		s.manifest.Tracks[index] = t.describe(now, &s.coverage)
 	}
+	s.manifest.Gaps = s.coverage.listGaps(now)
 	return s.directory.writeManifest(&s.manifest)
 }
-
-func compareGaps(a, b Gap) int { return cmp.Compare(a.StartMillis, b.StartMillis) }
 
 // finish completes the files and the manifest. It returns failure, or else its own first error.
 func (s *session) finish(now time.Duration, endReason string, failure error) error {
 	for _, t := range s.tracks {
-		t.addStall(now)
 		failure = cmp.Or(failure, t.finish())
 	}
 	s.directory.removeFile(reserveName)

@@ -16,9 +16,11 @@ import (
 	"github.com/at-wat/ebml-go"
 
 	"github.com/curvato/steadycall/client"
+	"github.com/curvato/steadycall/internal/media/activity"
 	"github.com/curvato/steadycall/internal/media/codec/opus"
 	"github.com/curvato/steadycall/internal/recording/webm"
 	"github.com/curvato/steadycall/internal/recording/webm/webmtest"
+	"github.com/curvato/steadycall/internal/sdk"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -38,6 +40,8 @@ type fixture struct {
 	err error
 	// sequence is that of the latest audio of sendMedia.
 	sequence uint16
+	// isCutOff stops the packets of activity reports, of which the node otherwise sends one at each tick.
+	isCutOff bool
 }
 
 func startFixture(t *testing.T, members ...protocol.Member) *fixture {
@@ -46,11 +50,16 @@ func startFixture(t *testing.T, members ...protocol.Member) *fixture {
 		t.Fatal(err)
 	}
 	f := &fixture{session: newSession(directory, hostileName, startTime), t: t, now: time.Second}
+	f.coverage.addReport(maxReportGap)
 	f.addInput(client.Joined{Members: members})
 	return f
 }
 
 func (f *fixture) addInput(input any) { f.err = errors.Join(f.err, f.handleInput(f.now, input)) }
+
+func (f *fixture) addReports(reports ...activity.Report) {
+	f.addInput(sdk.ActivityReported{Packet: activity.Packet{Time: startTime.Add(f.now), Reports: reports}})
+}
 
 func (f *fixture) changeMember(kind protocol.ChangeKind, member protocol.Member) {
 	f.addInput(client.RosterChanged{Change: protocol.RosterChange{Kind: kind, Member: member}})
@@ -63,6 +72,9 @@ func (f *fixture) runFor(duration time.Duration, sendFrames func()) {
 			sendFrames()
 		}
 		if f.now%tickInterval == 0 {
+			if !f.isCutOff {
+				f.addReports()
+			}
 			f.chooseTiles(f.now)
 			f.err = errors.Join(f.err, f.handleTick(f.now))
 		}
@@ -77,14 +89,14 @@ func newAudio(id protocol.MemberID, captureTime time.Duration) *client.ReceivedA
 	}
 }
 
-// newVideo returns a keyframe unless height is 0.
-func newVideo(id protocol.MemberID, captureTime time.Duration, height uint32) *client.ReceivedVideo {
+// newVideo returns a frame of member 1, which is a keyframe unless height is 0.
+func newVideo(captureTime time.Duration, height uint32) *client.ReceivedVideo {
 	data := []byte{0x11}
 	if height != 0 {
 		data = binary.LittleEndian.AppendUint32([]byte{0x10, 0, 0, 0x9d, 0x01, 0x2a}, height<<16|height*16/9)
 	}
 	return &client.ReceivedVideo{
-		MemberID: id, Source: protocol.SourceCamera, IsKeyframe: height != 0, CaptureTime: startTime.Add(captureTime),
+		MemberID: 1, Source: protocol.SourceCamera, IsKeyframe: height != 0, CaptureTime: startTime.Add(captureTime),
 		Data: binary.BigEndian.AppendUint64(data, uint64(captureTime)),
 	}
 }
@@ -99,7 +111,7 @@ func (f *fixture) sendMedia() {
 	f.sequence++
 	audio.Sequence = f.sequence
 	f.addInput(audio)
-	f.addInput(newVideo(1, f.now, height))
+	f.addInput(newVideo(f.now, height))
 }
 
 func (f *fixture) readManifest() *Manifest {
@@ -125,7 +137,7 @@ func (f *fixture) checkTimes(track *Track, maxError time.Duration) (frameCount i
 	_, frames := webmtest.ReadFile(f.t, filepath.Join(f.directory.path, track.File))
 	var sampleTime time.Duration
 	for _, frame := range frames {
-		if !track.Source.isVideo() && frame.Time != sampleTime {
+		if !track.Source.IsVideo() && frame.Time != sampleTime {
 			f.t.Fatalf("%s has a packet at %s, after samples for %s", track.File, frame.Time, sampleTime)
 		}
 		if sampleTime += opus.GetDuration(frame.Data); len(frame.Data) == len(longSilence) {
@@ -151,10 +163,11 @@ func TestFilesStayAlignedThroughAnOutageAMuteAndALeave(t *testing.T) {
 	ada := protocol.Member{ID: 1, Identity: hostileName, Name: hostileName, Publishing: microphoneAndCamera}
 	f := startFixture(t, ada)
 	f.runFor(time.Second, nil)
+	f.addReports(newReport(activity.Microphone, newPeriod(time.Second, f.now)))
 	f.runFor(3*time.Second, f.sendMedia)
+	f.isCutOff = true
 	f.runFor(time.Second, nil)
-	f.sequence += 50
-	f.addInput(client.AudioInterrupted{StartTime: startTime.Add(5 * time.Second), EndTime: startTime.Add(f.now)})
+	f.sequence, f.isCutOff = f.sequence+50, false
 	f.runFor(2*time.Second, f.sendMedia)
 	f.changeMember(protocol.ChangeUpdate, protocol.Member{ID: 1, Identity: hostileName, Name: hostileName})
 	f.runFor(time.Minute, nil)
@@ -165,9 +178,9 @@ func TestFilesStayAlignedThroughAnOutageAMuteAndALeave(t *testing.T) {
 
 	manifest := f.finishRecording()
 	microphone, camera := manifest.Tracks[0], manifest.Tracks[1]
-	checkGaps(t, manifest.Gaps, Gap{5000, 6000, GapInterruption})
+	checkGaps(t, manifest.Gaps, Gap{4900, 6000, GapInterruption})
 	checkGaps(t, microphone.Gaps, Gap{5000, 6000, GapLost}, Gap{8000, 68_000, GapOff}, Gap{70_000, 73_000, GapLeft})
-	checkGaps(t, camera.Gaps, Gap{1000, 2000, GapNoMedia}, Gap{4980, 6000, GapNoMedia}, Gap{8000, 68_000, GapOff}, Gap{70_000, 73_000, GapLeft})
+	checkGaps(t, camera.Gaps, Gap{1000, 2000, GapNoMedia}, Gap{4981, 6000, GapNoMedia}, Gap{7981, 68_000, GapOff}, Gap{69_981, 73_000, GapLeft})
 	for index, track := range manifest.Tracks {
 		expectedFile := []string{"001-microphone.webm", "002-camera.webm"}[index]
 		if count := f.checkTimes(track, 0); count != 350 || track.File != expectedFile || track.Identity != hostileName {
@@ -218,7 +231,7 @@ func TestVideoStartsAndChangesItsSlotOnlyAtAKeyframe(t *testing.T) {
 	f := startFixture(t)
 	for index, frame := range []struct{ slot, height int }{{0, 0}, {0, 180}, {1, 0}, {0, 0}, {1, 360}, {0, 0}, {1, 0}} {
 		// Frames from a node's cache have one capture time, and may precede the roster.
-		video := newVideo(1, f.now, uint32(frame.height))
+		video := newVideo(f.now, uint32(frame.height))
 		video.Slot, video.Data = frame.slot, append(video.Data, byte(index))
 		f.addInput(video)
 	}
@@ -335,6 +348,14 @@ func TestFullDiskLeavesValidFilesAndTheError(t *testing.T) {
 		}
 		fileCount := 1
 		for _, track := range manifest.Tracks {
+			// Every 20 ms have a frame, or are in the one gap that follows the file.
+			storedMillis, endMillis := int64(1000), manifest.DurationMillis
+			if track.File != "" {
+				storedMillis += int64(f.checkTimes(track, 0)) * frameInterval.Milliseconds()
+			}
+			if gaps := track.Gaps; storedMillis < endMillis && (len(gaps) == 0 || gaps[0].StartMillis > storedMillis || gaps[len(gaps)-1].EndMillis != endMillis) {
+				t.Errorf("with %d bytes the %s has media until %d ms and the gaps %v, expected one until %d ms", diskSize, track.Source, storedMillis, gaps, endMillis)
+			}
 			if track.File == "" {
 				continue
 			}
@@ -358,15 +379,5 @@ func TestExistingFileIsNotOverwritten(t *testing.T) {
 	err := f.finish(f.now, "", f.err)
 	if data, _ := os.ReadFile(path); !errors.Is(err, os.ErrExist) || string(data) != "earlier" {
 		t.Errorf("the error is %v and the file has %q, expected a refusal", err, data)
-	}
-}
-
-func TestComposeArgumentsHaveNoTextOfAMember(t *testing.T) {
-	f := startFixture(t, protocol.Member{ID: 1, Identity: hostileName, Name: hostileName, Publishing: microphoneAndCamera})
-	f.runFor(time.Second, f.sendMedia)
-	f.finishRecording()
-	arguments, err := BuildComposeArguments(f.directory.path, "-call.mp4", 720)
-	if text := strings.Join(arguments, " "); err != nil || strings.Contains(text, "<b>") || !strings.HasSuffix(text, " file:-call.mp4") {
-		t.Errorf("the arguments are %q, with error %v", arguments, err)
 	}
 }

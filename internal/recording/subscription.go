@@ -11,12 +11,16 @@ import (
 // tileHeight selects the highest layer of every source.
 const tileHeight = 2160
 
+func newTile(track protocol.Track) protocol.Tile {
+	return protocol.Tile{Track: track, Height: tileHeight, OmitsHistory: true}
+}
+
 // chooseTiles returns the subscription if it must change: the screens, and then the cameras of the latest speakers.
 func (s *session) chooseTiles(now time.Duration) (tiles []protocol.Tile, hasChanged bool) {
 	for _, m := range s.members {
 		for _, source := range []Source{SourceScreen, SourceCamera} {
-			if m.isPublishing(source) {
-				tiles = append(tiles, protocol.Tile{Track: protocol.Track{MemberID: m.ID, Source: protocol.Source(source)}, Height: tileHeight})
+			if m.isPublishing(source) && m.hasNotice() {
+				tiles = append(tiles, newTile(protocol.Track{MemberID: m.ID, Source: protocol.Source(source)}))
 			}
 		}
 	}
@@ -44,7 +48,7 @@ func (s *session) chooseTiles(now time.Duration) (tiles []protocol.Tile, hasChan
 // handleSlots ignores the tiles of an earlier subscription.
 func (s *session) handleSlots(now time.Duration, slots protocol.Slots) {
 	for _, state := range slots.Tiles {
-		if m := s.members[state.MemberID]; m != nil && slices.Contains(s.tiles, protocol.Tile{Track: state.Track, Height: tileHeight}) {
+		if m := s.members[state.MemberID]; m != nil && slices.Contains(s.tiles, newTile(state.Track)) {
 			s.pauses[state.Track] = state.Paused
 			s.updateReasons(now, m)
 		}

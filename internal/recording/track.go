@@ -3,6 +3,7 @@ package recording
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/curvato/steadycall/internal/recording/webm"
@@ -11,6 +12,7 @@ import (
 // track writes one Track. Its times are relative to the start of the recording.
 type track struct {
 	Track
+	coverage
 
 	directory *directory
 	index     int
@@ -18,78 +20,80 @@ type track struct {
 	writer *webm.Writer
 	// startTime is that of the file, and endTime the end of its latest frame.
 	startTime, endTime time.Duration
-	// openGap is the reason of the gap that has lasted since openGapTime and is not in Gaps yet, or is empty.
-	openGap     GapReason
-	openGapTime time.Duration
+	// failure is the first error of the file. It gets no further frame, which would follow those that the error has lost.
+	failure error
 
 	audio audioState
 	video videoState
 }
 
-// setReason starts a gap, or ends one. That of a video ends only with its next frame.
-func (t *track) setReason(now time.Duration, reason GapReason) {
-	if reason == "" && t.Source.isVideo() && t.openGap != "" {
-		reason = GapNoMedia
-	}
-	if reason != t.openGap {
-		t.addStall(now)
-		t.setOpenGap(now, reason)
-	}
-}
-
-func (t *track) setOpenGap(now time.Duration, reason GapReason) {
-	if t.openGap != "" && now.Milliseconds() > t.openGapTime.Milliseconds() {
-		t.Gaps = append(t.Gaps, Gap{t.openGapTime.Milliseconds(), now.Milliseconds(), t.openGap})
-	}
-	t.openGap, t.openGapTime = reason, now
-}
-
 func (t *track) writeFrame(frame webm.Frame) error {
-	if t.writer == nil {
+	if t.writer == nil && t.failure == nil {
 		name := fmt.Sprintf("%03d-%s.webm", t.index, t.Source)
-		file, err := t.directory.createFile(name)
-		if err != nil {
-			return err
+		var file webm.File
+		if file, t.failure = t.directory.createFile(name); t.failure == nil {
+			t.writer, t.File, t.startTime = webm.NewWriter(file, t.Source.IsVideo()), name, frame.Time.Truncate(time.Millisecond)
+			t.StartMillis = t.startTime.Milliseconds()
 		}
-		t.writer, t.File, t.startTime = webm.NewWriter(file, t.Source.isVideo()), name, frame.Time.Truncate(time.Millisecond)
-		t.StartMillis = t.startTime.Milliseconds()
 	}
-	t.endTime = frame.Time + frame.Duration
-	frame.Time -= t.startTime
-	return t.writer.WriteFrame(frame)
+	if t.failure == nil {
+		t.endTime = frame.Time + frame.Duration
+		frame.Time -= t.startTime
+		t.failure = t.writer.WriteFrame(frame)
+	}
+	return t.failure
 }
 
 func (t *track) flush() error {
 	if t.writer == nil {
 		return nil
 	}
-	err := t.writer.Flush()
+	t.failure = cmp.Or(t.failure, t.writer.Flush())
 	t.DurationMillis = t.writer.GetDuration().Milliseconds()
-	return err
+	return t.failure
 }
 
-// close completes the file, and removes one that has no frame.
-func (t *track) close() error {
-	if t.writer == nil {
-		return nil
+// finish writes the audio that is still held, and completes the file. It removes one that has no frame.
+func (t *track) finish() error {
+	err, storedTime := t.releaseAudio(math.MaxInt64), time.Duration(0)
+	if t.writer == nil && t.failure == nil {
+		return err
 	}
-	err := t.writer.Close()
-	if t.DurationMillis = t.writer.GetDuration().Milliseconds(); t.DurationMillis == 0 {
-		t.directory.removeFile(t.File)
-		t.File, t.StartMillis = "", 0
+	if t.writer != nil {
+		err = cmp.Or(err, t.writer.Close())
+		if t.DurationMillis = t.writer.GetDuration().Milliseconds(); t.DurationMillis == 0 {
+			t.directory.removeFile(t.File)
+			t.File, t.StartMillis = "", 0
+		} else {
+			storedTime = t.startTime + t.writer.GetDuration()
+		}
 	}
-	t.writer = nil
+	if err = cmp.Or(t.failure, err); err != nil {
+		t.written = t.written.subtract(periodSet{{storedTime, math.MaxInt64}})
+		if t.Source.IsVideo() {
+			// The picture of an idle screen is lost too.
+			t.lost.addPeriod(storedTime, math.MaxInt64)
+		}
+		t.setReason(storedTime, GapLost)
+	}
+	t.writer, t.failure = nil, nil
 	return err
 }
-
-// finish is close after the audio that is still held.
-func (t *track) finish() error { return cmp.Or(t.releaseAudio(1<<62), t.close()) }
 
 // describe returns the Track as of now.
-func (t *track) describe(now time.Duration) *Track {
-	described := *t
-	described.Gaps = append([]Gap{}, t.Gaps...)
-	described.addStall(now)
-	described.setOpenGap(now, "")
-	return &described.Track
+func (t *track) describe(now time.Duration, room *roomCoverage) *Track {
+	described := t.Track
+	described.Gaps = t.listGaps(now, t.Source.IsVideo(), func(unproven period) GapReason {
+		switch {
+		case t.Source.IsVideo():
+			return GapNoMedia
+		case t.Source == SourceMicrophone && room.overlaps(GapSpeakerLimit, unproven):
+			return GapSpeakerLimit
+		case t.Source == SourceScreenAudio && room.overlaps(GapScreenAudioLimit, unproven):
+			return GapScreenAudioLimit
+		default:
+			return GapLost
+		}
+	})
+	return &described
 }

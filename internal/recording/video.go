@@ -4,38 +4,45 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/client"
+	"github.com/curvato/steadycall/internal/media/activity"
 	"github.com/curvato/steadycall/internal/recording/webm"
 )
 
-// maxFrameInterval is the longest time between a camera's frames that is no gap. An idle screen sends none.
-const maxFrameInterval = 500 * time.Millisecond
+// maxPictureError is how much earlier than its sender's node the recorder may date a picture.
+const maxPictureError = 150 * time.Millisecond
 
 type videoState struct {
-	// slot has carried the latest keyframe.
-	slot int
-	// frameTime is that of the latest frame.
-	frameTime time.Duration
+	// slot has carried the latest keyframe, if hasKeyframe.
+	slot        int
+	hasKeyframe bool
+	// pictureTime is that of the first picture since the source came on, or 0.
+	pictureTime time.Duration
+	cadence     activity.Cadence
 }
 
-// writeVideo takes a frame that was captured at captureTime.
+// writeVideo takes a decodable frame that was captured at captureTime.
 func (t *track) writeVideo(captureTime time.Duration, frame *client.ReceivedVideo) error {
-	if frame.IsKeyframe {
-		t.video.slot = frame.Slot
-	} else if t.writer == nil || frame.Slot != t.video.slot {
-		return nil
-	}
+	video := &t.video
 	// A frame from the node's cache may be dated before its predecessor, and later ones reference it.
-	frameTime := max(captureTime.Truncate(time.Millisecond), t.endTime)
-	if t.addStall(frameTime); t.openGap == GapNoMedia {
-		t.setOpenGap(frameTime, "")
+	frameTime, previousEnd := max(captureTime.Truncate(time.Millisecond), t.endTime), t.endTime
+	if !video.cadence.AddPicture(client.Time(frameTime)+1, activity.RecorderTolerance) {
+		previousEnd = frameTime
 	}
-	t.video.frameTime = frameTime
+	t.written.addPeriod(previousEnd, frameTime+time.Millisecond)
+	if video.pictureTime == 0 {
+		video.pictureTime = frameTime + 1
+	}
 	return t.writeFrame(webm.Frame{Time: frameTime, Duration: time.Millisecond, IsKeyframe: frame.IsKeyframe, Data: frame.Data})
 }
 
-// addStall lists the time from a playing camera's latest frame until now, if that is too long.
-func (t *track) addStall(now time.Duration) {
-	if t.Source == SourceCamera && t.writer != nil && t.openGap == "" && now-t.video.frameTime > maxFrameInterval {
-		t.Gaps = addGap(t.Gaps, t.video.frameTime, now, GapNoMedia)
+// findIdleStart returns from when the file shows the picture of a period in which the video has not changed, or its end.
+func (t *track) findIdleStart(idle period, followsFrame bool) time.Duration {
+	if !followsFrame && t.video.pictureTime != 0 {
+		return max(idle.start, t.video.pictureTime)
 	}
+	if index := t.written.findFirst(idle.start - maxPictureError); followsFrame && index < len(t.written) {
+		// The proof starts at that picture, however it is dated.
+		return min(max(idle.start, t.written[index].start), t.written[index].end)
+	}
+	return idle.end
 }

@@ -1,5 +1,5 @@
 import assert from 'node:assert/strict';
-import { execFileSync, spawnSync } from 'node:child_process';
+import { execFileSync, spawn, spawnSync } from 'node:child_process';
 import { existsSync, mkdtempSync, readdirSync, readFileSync, rmSync } from 'node:fs';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
@@ -116,4 +116,42 @@ test("a host records Chromium's sources through a crash, and ffmpeg composes the
     composedPath,
   ]);
   assert.deepEqual(String(streams).trim().split('\n'), ['video', 'audio']);
+});
+
+test('the page says that nobody records, until the next recorder continues', async (context) => {
+  const outputDirectory = mkdtempSync(join(tmpdir(), 'steadycall-recording-'));
+  const cluster = await Cluster.start(context);
+  const startRecorder = () => {
+    const flags = ['--url', cluster.gatewayUrls.join(), '--secrets.token-key-files', cluster.tokenKeyFile];
+    const recorder = spawn(buildCommand('cmd/steadycall'), ['record', ...flags, '--output', outputDirectory]);
+    context.after(() => recorder.kill('SIGKILL'));
+    return recorder;
+  };
+  const recorder = startRecorder();
+  context.after(() => rmSync(outputDirectory, { recursive: true, force: true, maxRetries: 5 }));
+  const { room } = new Call(cluster);
+  const link = await cluster.fetchMeetingLink(room, 'Ada', 'Ada', '', true);
+  const { page } = await (await Client.open(await launchChromium(context), 'Ada', link)).join();
+  await page.click('[aria-controls=people-panel]');
+  const startRecording = () =>
+    cluster.postOperation('start-recording', { room }).then(
+      () => true,
+      () => false,
+    );
+  await waitUntil('the recording has started', startRecording, TIMEOUT_MS);
+  await page.waitForSelector('#recording:not([hidden])');
+
+  recorder.kill('SIGKILL');
+  await page.waitForSelector('#recording-interrupted:not([hidden])');
+  assert.ok(await page.$('#recording[hidden]'));
+  assert.ok(await page.$('#record-button[aria-pressed=true]'));
+  assert.match(String(await page.$eval('#host-status', (status) => status.textContent)), /nothing is recorded/);
+
+  const successor = startRecorder();
+  await page.waitForSelector('#recording:not([hidden])');
+  assert.ok(await page.$('#recording-interrupted[hidden]'));
+  successor.kill('SIGKILL');
+  await page.waitForSelector('#recording-interrupted:not([hidden])');
+  await page.click('#record-button');
+  await page.waitForSelector('#recording-interrupted[hidden]');
 });

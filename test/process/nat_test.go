@@ -33,19 +33,29 @@ type portForwarder struct{ forwardedCount, oversizedCount atomic.Int64 }
 // start returns the outside address, which is IPv6.
 func (f *portForwarder) start(t *testing.T, inside netip.AddrPort) netip.AddrPort {
 	const maxDatagramSize, lossInterval = 1280 - 40 - 8, 25
-	outside, address := listenUDP(t, "::1")
+	return startDatagramProxy(t, "::1", inside, maxDatagramSize, func(size int, isDownlink bool) bool {
+		if size > maxDatagramSize {
+			f.oversizedCount.Add(1)
+			return false
+		}
+		return !isDownlink || f.forwardedCount.Add(1)%lossInterval != 0
+	})
+}
+
+// startDatagramProxy returns an address on outsideIP that leads to inside, for the datagrams that admit accepts.
+// It truncates those to inside to maxUplinkSize.
+func startDatagramProxy(t *testing.T, outsideIP string, inside netip.AddrPort, maxUplinkSize int, admit func(size int, isDownlink bool) bool) netip.AddrPort {
+	outside, address := listenUDP(t, outsideIP)
 	forwardReplies := func(mapping *net.UDPConn, destination netip.AddrPort) {
 		buffer := make([]byte, 65536)
 		for size, err := mapping.Read(buffer); err == nil; size, err = mapping.Read(buffer) {
-			if size > maxDatagramSize {
-				f.oversizedCount.Add(1)
-			} else if f.forwardedCount.Add(1)%lossInterval != 0 {
+			if admit(size, true) {
 				_, _ = outside.WriteToUDPAddrPort(buffer[:size], destination)
 			}
 		}
 	}
 	go func() {
-		mappings, buffer := map[netip.AddrPort]*net.UDPConn{}, make([]byte, maxDatagramSize)
+		mappings, buffer := map[netip.AddrPort]*net.UDPConn{}, make([]byte, maxUplinkSize)
 		for {
 			size, source, err := outside.ReadFromUDPAddrPort(buffer)
 			if err == nil && mappings[source] == nil {
@@ -58,7 +68,9 @@ func (f *portForwarder) start(t *testing.T, inside netip.AddrPort) netip.AddrPor
 			if err != nil {
 				return
 			}
-			_, _ = mappings[source].WriteToUDPAddrPort(buffer[:size], inside)
+			if admit(size, false) {
+				_, _ = mappings[source].WriteToUDPAddrPort(buffer[:size], inside)
+			}
 		}
 	}()
 	return address

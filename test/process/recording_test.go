@@ -30,9 +30,13 @@ type recorderProcess struct {
 }
 
 func startRecorderProcess(t testing.TB, cluster *devcluster.Cluster, arguments ...string) *recorderProcess {
+	return startRecorderAt(t, cluster, cluster.GatewayURLs, arguments...)
+}
+
+func startRecorderAt(t testing.TB, cluster *devcluster.Cluster, urls []string, arguments ...string) *recorderProcess {
 	p := &recorderProcess{t: t, outputDirectory: t.TempDir()}
 	p.Cmd = exec.CommandContext(t.Context(), executable, slices.Concat([]string{
-		"record", "--url", strings.Join(cluster.GatewayURLs, ","), "--secrets.token-key-files", cluster.TokenKeyFile, "--output", p.outputDirectory,
+		"record", "--url", strings.Join(urls, ","), "--secrets.token-key-files", cluster.TokenKeyFile, "--output", p.outputDirectory,
 	}, arguments)...)
 	p.Stderr = &p.log
 	requireNoError(t, p.Start())
