@@ -1,6 +1,7 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { Room } from '../../web/sdk/room.js';
+import { readFrames } from '../../web/sdk/video-frames.js';
 import { ALL_OFF, FakeBrowser } from './fake-browser.js';
 
 /** @param {import('node:test').TestContext} context */
@@ -37,4 +38,16 @@ test('canPlayAudio turns false when the autoplay policy blocks a later video', a
     await Promise.resolve();
     assert.equal(room.canPlayAudio, errorName === 'AbortError');
   }
+});
+
+test("startAudio also plays the hidden elements through which Firefox reads a merged tile's slots", async (context) => {
+  const { room } = await connectWithRemoteCamera(context);
+  const play = context.mock.fn(() => Promise.reject(new DOMException('', 'NotAllowedError')));
+  const element = { play, requestVideoFrameCallback() {}, cancelVideoFrameCallback() {} };
+  Object.assign(globalThis, { document: { ...globalThis.document, createElement: () => element }, MediaStream: Array });
+  const stopReading = readFrames(/** @type {any} */ ({}), () => {});
+  room.startAudio();
+  stopReading();
+  room.startAudio();
+  assert.equal(play.mock.callCount(), 2);
 });

@@ -11,8 +11,19 @@ class FakeTrack {
   set enabled(isEnabled) {
     this.isEnabled = isEnabled;
   }
-  clone = () => new FakeTrack();
-  getSettings = () => ({ width: 1280, height: 720 });
+  settings = { width: 1280, height: 720 };
+  /** @type {FakeTrack[]} */
+  clones = [];
+  clone() {
+    this.clones.push(Object.assign(new FakeTrack(), { settings: this.settings, isEnabled: this.isEnabled }));
+    return this.clones.at(-1);
+  }
+  getSettings = () => this.settings;
+  /** @param {{width: number, height: number}} constraints As in Chromium, a further track prevents a larger size. */
+  async applyConstraints(constraints) {
+    if (this.clones.some(({ isStopped }) => !isStopped)) throw new DOMException('', 'OverconstrainedError');
+    this.settings = constraints;
+  }
   stop() {
     this.isStopped = true;
   }
@@ -51,4 +62,18 @@ test("the fallback uplink's track is disabled and stopped with the camera's", as
   camera.enabled = false;
   camera.stop();
   for (const track of [camera, sender.track]) assert.deepEqual([track.isEnabled, track.isStopped], [false, true]);
+});
+
+test('the camera can be reconfigured, and the fallback uplink follows it', async () => {
+  const [sender, camera] = [createSender(), /** @type {any} */ (new FakeTrack())];
+  await configureFallbackSender(sender, camera, { active: true });
+  camera.enabled = false;
+  const sizes = [
+    { width: 640, height: 360 },
+    { width: 1920, height: 1080 },
+  ];
+  await Promise.all(sizes.map((size) => camera.applyConstraints(size)));
+  assert.deepEqual([sender.track.settings, sender.track.isStopped, sender.track.isEnabled], [sizes[1], false, false]);
+  camera.stop();
+  assert.ok(sender.track.isStopped);
 });

@@ -7,7 +7,11 @@ import { createWithTrustedUrl, startWorker, waitForWorker } from './worker.js';
  * @typedef {{memberId: number, ssrc: number, rtpTimestamp: number, isMemberChange: boolean}} SlotKeyframe
  */
 
-const WORKER_SOURCE = `onrtctransform = (event) => (${gateKeyframes})(event.transformer); postMessage('started');`;
+/** The trial call fails the worker's start if a build tool has made the function depend on the rest of its bundle. */
+const WORKER_SOURCE = `const gate = ${gateKeyframes};
+gate({ readable: { pipeThrough: () => ({ pipeTo: async () => {} }) }, options: {} });
+onrtctransform = (event) => gate(event.transformer);
+postMessage('started');`;
 
 /** Bundlers recognize this form of the call, and emit the worker's file. */
 const createModuleWorker = () => new Worker(new URL('./keyframe-worker.js', import.meta.url), { type: 'module' });

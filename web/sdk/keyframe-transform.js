@@ -1,6 +1,7 @@
 /**
  * Pipes one slot's encoded frames, reports each keyframe to `port`, and holds one that changes the member until `port` answers.
- * The text of this function is also a worker's source, so it must refer to nothing else in the SDK.
+ * The text of this function is also a worker's source, so it must refer to nothing else in the SDK. Nor may it name
+ * a function other than a method: a bundler that keeps names would add a call of its own helper.
  *
  * Frames arrive in the order in which they complete, so a retransmission can put a keyframe behind a later one. That
  * keyframe is dropped if it belongs to a previous member. "Behind" means by under 10 s, or 900,000 ticks, on one SSRC.
@@ -13,14 +14,16 @@
 export function gateKeyframes({ readable, writable, options: { port, copiesFrames } }) {
   /** @type {{memberId: number, ssrc: number, rtpTimestamp: number} | undefined} */
   let latest;
-  /** @type {(frame: any, output: TransformStreamDefaultController) => void} */
-  const passFrame = (frame, output) => {
-    if (copiesFrames) {
-      const { synchronizationSource: ssrc, rtpTimestamp = frame.timestamp } = frame.getMetadata();
-      const data = new Uint8Array(frame.data);
-      port.postMessage({ frame: { ssrc, rtpTimestamp, isKeyframe: frame.type === 'key', data } });
-    }
-    output.enqueue(frame);
+  const { passFrame } = {
+    /** @type {(frame: any, output: TransformStreamDefaultController) => void} */
+    passFrame(frame, output) {
+      if (copiesFrames) {
+        const { synchronizationSource: ssrc, rtpTimestamp = frame.timestamp } = frame.getMetadata();
+        const data = new Uint8Array(frame.data);
+        port.postMessage({ frame: { ssrc, rtpTimestamp, isKeyframe: frame.type === 'key', data } });
+      }
+      output.enqueue(frame);
+    },
   };
   const gate = new TransformStream(
     {

@@ -19,6 +19,7 @@ import { RoomCommands } from './room-commands.js';
 import { getCaptureHeight } from './senders.js';
 import { readStats } from './stats.js';
 import { checkWebRtcSupport } from './support.js';
+import { startBlockedReaders } from './video-frames.js';
 
 const VIDEO_CODECS = ['vp8', 'vp9', 'h264'];
 const PAGE_EVENT_TYPES = ['pagehide', 'pageshow'];
@@ -334,6 +335,7 @@ export class Room extends RoomCommands {
   startAudio() {
     this.#audio.replaceUnpluggedDevice();
     this.#audio.startPlayback();
+    startBlockedReaders();
     for (const { videoTracks } of this.remoteParticipants.values())
       videoTracks.forEach((track) => track.startPlayback());
   }

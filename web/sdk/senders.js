@@ -37,7 +37,7 @@ export async function configureSenders(connection, getLocalTrack, steering, came
  * @param {Encoding | undefined} steering
  */
 export async function configureFallbackSender(sender, camera, steering) {
-  const track = camera && getLinkedClone(camera);
+  const track = camera && getLinkedClone(camera, sender);
   if (track) await setEncoding(sender, computeFallbackEncoding(getCaptureHeight(track), steering));
   if (sender.track !== track) await sender.replaceTrack(track);
 }

@@ -62,6 +62,15 @@ function readFromProcessor(track, handleFrame) {
   return () => void reader.cancel();
 }
 
+/** @type {Set<HTMLVideoElement>} */
+const readingElements = new Set();
+
+/** @param {HTMLVideoElement} video The autoplay policy refuses it only together with the tile's own element, which reports that. */
+const startPlayback = (video) => void video.play().catch(() => {});
+
+/** Starts the reading that the browser's autoplay policy has blocked. Call it from a user gesture. */
+export const startBlockedReaders = () => readingElements.forEach(startPlayback);
+
 /**
  * @param {MediaStreamTrack} track
  * @param {FrameHandler} handleFrame
@@ -75,9 +84,10 @@ function readFromElement(track, handleFrame) {
     if (rtpTimestamp !== undefined && video.readyState >= video.HAVE_CURRENT_DATA) handleFrame(video, rtpTimestamp);
   };
   let callbackId = video.requestVideoFrameCallback(readFrame);
-  // The promise is rejected only if the reading ends before the first frame.
-  video.play().catch(() => {});
+  readingElements.add(video);
+  startPlayback(video);
   return () => {
+    readingElements.delete(video);
     video.cancelVideoFrameCallback(callbackId);
     video.srcObject = null;
   };
