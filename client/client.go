@@ -29,7 +29,7 @@ type Options struct {
 	// URLs are the base URLs of gateways, such as https://calls.example.com. The client prefers the one that answers first.
 	URLs  []string
 	Token string
-	// ReturnToken is from Room.GetReturnToken. With it, Token may have expired.
+	// ReturnToken is from Room.GetReturnToken. With it, the same Token may have expired, and an invitation keeps its admission.
 	ReturnToken string
 	// Name is the display name. A name in the token takes precedence.
 	Name string

@@ -172,13 +172,15 @@ func (r *Room) Close() {
 // Done is closed when the Room has ended.
 func (r *Room) Done() <-chan struct{} { return r.done }
 
-// GetReturnToken returns an Options.ReturnToken that works for about 10 minutes from the member's timeout.
-// It is empty unless the Room has ended with protocol.LeaveTimeout.
+// GetReturnToken returns an Options.ReturnToken that works for about 10 minutes from the member's leave or timeout.
+// It is empty before Done.
 func (r *Room) GetReturnToken() string {
-	if refusal, _ := errors.AsType[*protocol.Error](r.GetError()); refusal == nil || refusal.LeaveReason != protocol.LeaveTimeout {
+	select {
+	case <-r.done:
+		return r.core.GetResumeToken()
+	default:
 		return ""
 	}
-	return r.core.GetResumeToken()
 }
 
 // GetError returns why the server ended the Room, as a *protocol.Error. It is

@@ -48,6 +48,11 @@ groups:
       - alert: SteadycallStoreFull
         expr: sum(increase(steadycall_store_failed_writes_total{cause="no_space"}[5m])) > 0
         labels: {severity: critical}
+      # Three quarters of the embedded store's quota.
+      - alert: SteadycallStoreNearlyFull
+        expr: max(steadycall_store_database_bytes) > 6 * 1024^3
+        for: 10m
+        labels: {severity: warning}
       - alert: SteadycallStoreDiskSlow
         expr: histogram_quantile(0.99, rate(etcd_disk_wal_fsync_duration_seconds_bucket[5m])) > 0.05
         for: 5m

@@ -50,7 +50,8 @@ func (c claimSet) decodeAccessClaims() (claims AccessClaims, err error) {
 	err = cmp.Or(
 		c.decodeClaim("room", &claims.Room), c.decodeClaim("sub", &claims.Identity), c.decodeClaim("name", &claims.Name),
 		c.decodeClaim("sizeHint", &claims.SizeHint), c.decodeClaim("audienceMember", &claims.IsAudience), c.decodeClaim("rights", &rights),
-		c.decodeClaim("mustWait", &claims.MustWait), c.decodeClaim("steadycall:recorder", &claims.IsRecorder))
+		c.decodeClaim("mustWait", &claims.MustWait), c.decodeClaim("steadycall:recorder", &claims.IsRecorder),
+		c.decodeClaim("steadycall:issuer", &claims.Issuer))
 	err = cmp.Or(err,
 		rights.decodeClaim("publish", &claims.Rights.CanPublish), rights.decodeClaim("subscribe", &claims.Rights.CanSubscribe),
 		rights.decodeClaim("data", &claims.Rights.CanSendData), rights.decodeClaim("host", &claims.Rights.IsHost))

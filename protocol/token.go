@@ -2,10 +2,13 @@ package protocol
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -17,6 +20,9 @@ const MinSecretBytes = 32
 
 // MaxTokenBytes is the length of the longest token that a Keyring parses.
 const MaxTokenBytes = 4096
+
+// tokenDigestBytes only has to tell apart the tokens that were signed for one identity. Each roster change stores them.
+const tokenDigestBytes = 9
 
 // Each kind of token has its own audience, so that one cannot stand in for another.
 const (
@@ -76,6 +82,20 @@ type AccessClaims struct {
 	SizeHint int `json:"sizeHint,omitempty"`
 	// Region is the one that the member is nearest to. If it is empty or no node is in it, the gateway's applies.
 	Region string `json:"region,omitempty"`
+	// Issuer is zero unless the token is from ActionInvite.
+	Issuer Issuer `json:"steadycall:issuer,omitzero"`
+}
+
+// Issuer is the host that has created an invitation, at RosterVersion.
+type Issuer struct {
+	Identity      string `json:"sub"`
+	RosterVersion uint64 `json:"version"`
+}
+
+// HashToken returns a short digest of the signed part of a verified token.
+func HashToken(token string) string {
+	digest := sha256.Sum256([]byte(token[:max(strings.LastIndexByte(token, '.'), 0)]))
+	return base64.RawURLEncoding.EncodeToString(digest[:tokenDigestBytes])
 }
 
 // ResumeClaims tie a connection to an existing roster entry. A resume token

@@ -409,6 +409,17 @@ tests:
       - expr: group by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples: [{labels: '{alertname="SteadycallStoreFull"}', value: 1}]
+  - name: store near its quota
+    interval: 1m
+    input_series:
+      - {series: 'steadycall_store_database_bytes{instance="a"}', values: 6000000000x7 7000000000x12}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples: []
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="SteadycallStoreNearlyFull"}', value: 1}]
   - name: cluster certificate
     interval: 1m
     input_series:

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/curvato/steadycall/internal/ops/config"
 	"github.com/curvato/steadycall/internal/role"
@@ -17,11 +18,12 @@ import (
 // configSource is the configuration flags of one command.
 type configSource struct {
 	*config.Loader
-	path string
+	path  string
+	flags *pflag.FlagSet
 }
 
 func addConfigFlags(command *cobra.Command, visiblePrefixes ...string) *configSource {
-	source := &configSource{Loader: config.NewLoader()}
+	source := &configSource{Loader: config.NewLoader(), flags: command.Flags()}
 	command.Flags().SortFlags = false
 	command.Flags().StringVarP(&source.path, "config", "c", os.Getenv("STEADYCALL_CONFIG"), "Configuration file. Default: $STEADYCALL_CONFIG.")
 	source.AddFlags(command.Flags(), visiblePrefixes...)
@@ -35,7 +37,14 @@ func (s *configSource) loadProcess(name config.Role) (*role.Process, error) {
 	if err != nil {
 		return nil, err
 	}
-	return role.LoadProcess(name, settings)
+	process, err := role.LoadProcess(name, settings)
+	// A pipe can be read only once, and a flag overrides the file.
+	if file, statErr := os.Stat(s.path); err == nil && statErr == nil && file.Mode().IsRegular() && !s.flags.Changed("secrets.token_key_files") {
+		process.ReloadKeyring = func() (*protocol.Keyring, error) {
+			return (&configSource{Loader: config.NewLoader(), path: s.path}).loadKeyring()
+		}
+	}
+	return process, err
 }
 
 func (s *configSource) checkRole(name config.Role) error {

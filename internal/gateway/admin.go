@@ -161,6 +161,8 @@ func (g *Gateway) callForRoom(request wire.AdminRequest, done func(wire.AdminRep
 			done(wire.AdminReply{Error: err})
 		case !request.WasEmpty, len(header.Span.Indexes) > 0:
 			g.callOwner(request, done)
+		case request.Action == wire.AdminEndRoom && !header.IsMeetingEndStored():
+			g.callOwner(request, done)
 		case (request.Action == wire.AdminRemove || request.RevokesTokens) && header.IsStored():
 			// The identity may have left between a failed attempt and this one, and that leave revoked no token.
 			g.callOwner(request, done)

@@ -30,11 +30,15 @@ func (c *Connection) handleJoin(join *protocol.Join) *protocol.Error {
 		return err
 	}
 	refusal := period.CheckExpiry(now)
-	find := wire.AdminRequest{Action: wire.AdminFindJoin, Room: claims.Room, Identity: claims.Identity, RequestID: join.RequestID}
-	if refusal != nil && join.ReturnToken != "" {
+	credentials := roster.Credentials{IsExpired: refusal != nil, Issuer: claims.Issuer}
+	if join.ReturnToken != "" {
 		if previous, err := g.config.Keyring.VerifyResumeToken(join.ReturnToken); err == nil && previous.Room == claims.Room {
-			find.PreviousID, find.PreviousRequestID = previous.MemberID, previous.RequestID
+			credentials.PreviousID, credentials.PreviousRequestID = previous.MemberID, previous.RequestID
 		}
+	}
+	find := wire.AdminRequest{Action: wire.AdminFindJoin, Room: claims.Room, Identity: claims.Identity, RequestID: join.RequestID}
+	if credentials.IsExpired {
+		find.PreviousID, find.PreviousRequestID = credentials.PreviousID, credentials.PreviousRequestID
 	}
 	// A resume needs no admission: a member has one connection at a time, and would lose its call without it.
 	if refusal == nil && g.routedCount >= g.config.MaxConnections {
@@ -52,7 +56,7 @@ func (c *Connection) handleJoin(join *protocol.Join) *protocol.Error {
 	if refusal != nil && find.PreviousID == 0 && (join.Attempt <= 1 || period.CheckExpiry(now.Add(-roster.Retention)) != nil) {
 		return refusal
 	}
-	c.state = wire.Attach{Room: claims.Room, Attempt: join.Attempt, Member: newRecord(join, claims, period)}
+	c.state = wire.Attach{Room: claims.Room, Attempt: join.Attempt, Member: newRecord(join, claims, period), Credentials: credentials}
 	c.state.Member.Region = g.getMemberRegion(claims.Region)
 	if refusal == nil {
 		c.enterRoute(claims.SizeHint)
@@ -102,6 +106,7 @@ func newRecord(join *protocol.Join, claims protocol.AccessClaims, period protoco
 		Member:    protocol.Member{Identity: claims.Identity, Name: cmp.Or(claims.Name, join.Name), IsWaiting: claims.MustWait},
 		RequestID: join.RequestID, Rights: claims.Rights, HasAudienceToken: claims.IsAudience, IsSignallingOnly: join.IsSignallingOnly,
 		VideoSlots: cmp.Or(join.VideoSlots, protocol.DefaultVideoSlots), Token: period, JoinAttempt: join.Attempt,
+		TokenDigest: protocol.HashToken(join.Token),
 	}
 	if claims.Rights.CanPublish {
 		record.Publishing = join.Publishing

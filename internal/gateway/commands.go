@@ -121,13 +121,10 @@ func (g *Gateway) SendData(room, identity, topic, text string, done func(*protoc
 	g.callForRoom(request, keepError(done), preconditions...)
 }
 
-// signInvitation returns an access token for a new identity, with the host's other rights.
-// It carries the waiting room with it, because it outlasts the meeting that has this setting.
+// signInvitation returns the access token of reply, for a new identity.
 func (g *Gateway) signInvitation(room string, reply *wire.AdminReply, issueTime time.Time) string {
-	claims := protocol.AccessClaims{
-		Room: room, Identity: fmt.Sprintf("guest-%016x", g.config.Random.Uint64()),
-		Rights: reply.SenderRights.Subtract(protocol.Rights{IsHost: true}), MustWait: reply.HasWaitingRoom,
-	}
+	claims := reply.Invitation
+	claims.Room, claims.Identity = room, fmt.Sprintf("guest-%016x", g.config.Random.Uint64())
 	// The room's name has passed the same validation in the host's token.
 	token, _ := g.config.Keyring.SignAccessTokenAt(claims, issueTime, issueTime.Add(protocol.InvitationLifetime))
 	return token

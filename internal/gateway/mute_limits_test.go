@@ -44,6 +44,7 @@ func (m *muteTest) restoreAfterChange(change func()) {
 	for _, process := range processes {
 		process.Restart()
 	}
+	m.AcceptEarlierTokens()
 	m.Loop.RunFor(5 * time.Second)
 }
 

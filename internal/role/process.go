@@ -39,6 +39,8 @@ type Process struct {
 	Logger   *slog.Logger
 	Identity *pki.Identity
 	Keyring  *protocol.Keyring
+	// ReloadKeyring reads the keys again. By default it does not read the configuration file.
+	ReloadKeyring func() (*protocol.Keyring, error)
 	// PublicTLS is that of the role's listener for clients, or nil.
 	PublicTLS *tls.Config
 	// FlushLog writes the queued log lines before an exit.
@@ -61,7 +63,7 @@ func LoadProcess(role config.Role, settings *config.Config) (*Process, error) {
 	if err != nil {
 		return nil, err
 	}
-	process := &Process{Role: role, Config: settings, Identity: identity, Keyring: keyring}
+	process := &Process{Role: role, Config: settings, Identity: identity, Keyring: keyring, ReloadKeyring: settings.Secrets.LoadKeyring}
 	if _, process.storeExpiry, err = pki.LoadStoreClientTLSConfig(settings, role); err != nil {
 		return nil, err
 	}
@@ -128,7 +130,17 @@ func (p *Process) ServeMonitoring(address string, source monitoring.Source) (*ht
 			status.CertificateExpiry = p.storeExpiry
 		}
 		return status, err
-	}, p.Keyring))
+	}, p))
+}
+
+// VerifyAdminToken uses the keys that are configured now, since a rotation restarts only the gateways.
+func (p *Process) VerifyAdminToken(token string, now time.Time) (string, *protocol.Error) {
+	keyring, err := p.ReloadKeyring()
+	if err != nil {
+		p.Logger.Error("the token keys are unreadable", "error", err)
+		return "", &protocol.Error{Code: protocol.ErrorInvalidToken, Message: "the process cannot read its token keys; its log has the cause"}
+	}
+	return keyring.VerifyAdminToken(token, now)
 }
 
 func readResidentBytes() int64 {

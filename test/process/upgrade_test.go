@@ -144,6 +144,10 @@ func TestRestoredClusterResumesItsMembers(t *testing.T) {
 		restartProcesses(t, member)
 		runStoreCommand("restore")
 		restartProcesses(t, fixture.Processes[1:]...)
+		waitUntil(t, "the generation to accept earlier tokens", func() bool {
+			_, err := runCommand(fixture.getAdminArguments("accept-earlier-tokens")...)
+			return err == nil
+		})
 	}
 	restoreCluster()
 	if members := fixture.joinRoom("standup", "bob").GetMembers(); len(members) != 2 || members[0].ID != ada.GetMemberID() {

@@ -123,7 +123,7 @@ export function formatInvitationLink(token) {
 }
 
 /**
- * Keeps the proof that lets "Join again" use a link that has expired during a sleep, for this tab.
+ * Keeps the proof with which this tab continues its member after a reload, although the link has expired or is an invitation.
  * @param {MeetingLink} link
  * @param {string | undefined} returnToken
  */

@@ -55,8 +55,8 @@ async function runMeeting() {
   room.on('disconnected', (reason) =>
     showEnd(END_MESSAGES[reason] ?? `You were disconnected (${reason})`, '', reason !== 'removed'),
   );
-  room.on('disconnected', () => setReturnToken(link, room.returnToken));
   await room.connect(link.gatewayUrls, link.token, { name, videoCodec: link.videoCodec, returnToken });
+  setReturnToken(link, room.returnToken);
   const leaveCall = () => {
     showEnd('Leaving the meeting…', '', false);
     void room.disconnect();

@@ -137,8 +137,6 @@ export class Room extends RoomCommands {
   /** @type {PromiseWithResolvers<void>} */
   #ended = Promise.withResolvers();
   #hasEnded = false;
-  /** @type {string | undefined} */
-  #returnToken;
   /** The room leaves because the browser has refused to create a peer connection. */
   #isUnsupported = false;
   /** @param {Event} event */
@@ -179,9 +177,12 @@ export class Room extends RoomCommands {
     return this.#audio.tracks;
   }
 
-  /** After a disconnection by `timeout`, it lets a new Room connect for about 10 minutes although the token has expired. */
+  /**
+   * Lets a new Room continue this member with the same token, also if that has expired or is an invitation.
+   * It works until about 10 minutes after the leave or timeout.
+   */
   get returnToken() {
-    return this.#returnToken;
+    return this.#membership?.resumeToken || undefined;
   }
 
   /** False while the browser blocks audio, or until the default output device has replaced an unplugged one. See `startAudio`. */
@@ -558,7 +559,6 @@ export class Room extends RoomCommands {
   #end(reason, error) {
     if (this.#hasEnded) return;
     this.#hasEnded = true;
-    if (reason === 'timeout') this.#returnToken = this.#membership?.resumeToken || undefined;
     const previousState = this.state;
     this.#membership?.commands.close(reason);
     for (const part of [this.#membership, this.#media, this.#members, this.#audio, this.#playback]) part?.close();

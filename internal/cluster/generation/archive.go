@@ -124,7 +124,7 @@ func (a *Archive) RemoveExpired(source store.Store, clockTime storeclock.Time, i
 		case archived.Header.MemberCount > 0:
 			delete(a.copies, room)
 		case archived.Header.HasActiveRemovals(clockTime):
-			if archived.Header.UnreportedVersion == 0 {
+			if unreported := archived.Header.UnreportedVersion; unreported == 0 || unreported > archived.Header.Version {
 				archived.Log = nil
 			}
 		case len(archived.Header.Exposure.Records) > 0:

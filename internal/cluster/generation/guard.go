@@ -308,8 +308,9 @@ func (g *Guard) writeFirstRecord() {
 		case hasData:
 			g.writeRecord(Record{}, Record{ID: FirstID, StoreID: storeID, IsInitial: true})
 		default:
-			isLoss := g.config.ExpectsData
-			g.writeRecord(Record{}, Record{ID: g.newID(), StoreID: storeID, IsInitial: !isLoss, IsWaiting: isLoss})
+			// An empty store may replace one whose revocations nobody remembers.
+			isLoss, nowMillis := g.config.ExpectsData, g.config.Loop.GetWallTime().ToStandard().UnixMilli()
+			g.writeRecord(Record{}, Record{ID: g.newID(), StoreID: storeID, IsInitial: !isLoss, IsWaiting: isLoss, MinIssueMillis: nowMillis})
 		}
 	})
 }

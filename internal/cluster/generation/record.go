@@ -37,6 +37,8 @@ type Record struct {
 	// IsInitial means that the generation follows no known loss.
 	IsInitial bool `json:"initial,omitzero"`
 	IsWaiting bool `json:"waiting,omitzero"`
+	// IsRestored means that the rosters are from a backup, and so may have members that were removed after it.
+	IsRestored bool `json:"restored,omitzero"`
 	// HasRegistry means that the store has every node of the generation RegistryID, or that an operator has asserted the end of the
 	// others. RegistryID is empty if no process knew which generation was lost.
 	HasRegistry bool   `json:"hasRegistry,omitzero"`
@@ -72,6 +74,7 @@ func NewSuccessor(id string, storeID uint64, predecessors ...Record) Record {
 	successor := Record{ID: id, StoreID: storeID, IsWaiting: true}
 	for _, predecessor := range predecessors {
 		successor.addAncestors(append([]string{predecessor.ID}, predecessor.Ancestors...))
+		successor.IsRestored = successor.IsRestored || predecessor.IsRestored && predecessor.IsWaiting
 	}
 	return successor
 }
@@ -123,15 +126,32 @@ func (r Record) newWaitingCondition() store.Condition {
 
 // CheckToken refuses an access token that a lost revocation may cover.
 func (r Record) CheckToken(period protocol.TokenPeriod) *protocol.Error {
-	if period.IssueMillis >= r.MinIssueMillis {
+	isUndated, cause, event := period.IssueMillis == 0, "was issued before", "lost data or was restored"
+	switch {
+	case period.IssueMillis >= r.MinIssueMillis:
 		return nil
-	}
-	cause := "was issued before"
-	if period.IssueMillis == 0 {
+	case r.IsInitial && (isUndated || period.IssueMillis == r.MinIssueMillis-r.MinIssueMillis%1000):
+		// No loss is known, so only a token that is certainly earlier is refused. Most issuers round "iat" down to a second.
+		return nil
+	case r.IsInitial:
+		event = "was created"
+	case isUndated:
 		cause = `has no valid "iat" claim, so it may be from before`
 	}
 	return &protocol.Error{Code: protocol.ErrorTokenExpired, IsFatal: true, Message: fmt.Sprintf(
-		"the token %s the cluster's store lost data or was restored at %s; mint a new one with a later \"iat\"",
-		cause, time.UnixMilli(r.MinIssueMillis).UTC().Format(time.RFC3339),
+		"the token %s the cluster's store %s at %s; mint a new one with a later \"iat\"",
+		cause, event, time.UnixMilli(r.MinIssueMillis).UTC().Format(time.RFC3339),
 	)}
+}
+
+// CheckResume refuses the resume of a member that has joined with period, if a restore may have undone its removal.
+// After any other loss, a room continues only from a current copy. The client may retry until its member times out,
+// which gives an operator the time for AcceptEarlierTokens.
+func (r Record) CheckResume(period protocol.TokenPeriod) *protocol.Error {
+	refusal := r.CheckToken(period)
+	if !r.IsRestored || refusal == nil {
+		return nil
+	}
+	refusal.RetryAfterMillis = time.Second.Milliseconds()
+	return refusal
 }

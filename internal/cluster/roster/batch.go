@@ -75,6 +75,10 @@ func (w *Writer) buildHeader(changes []Change) Header {
 	header := w.stagedHeader
 	header.Version, header.MemberCount = w.Committed.version+uint64(len(changes)), w.Committed.GetMemberCount()
 	header.Meeting, header.Mutes = w.Committed.meeting, w.Committed.mutes
+	if header.EndVersion > header.Version {
+		// Some of the end's leaves are in a later batch.
+		header.EndVersion = w.header.EndVersion
+	}
 	for _, change := range changes {
 		header.MemberCount += change.GetMemberCountDelta()
 		if change.Meeting != nil {

@@ -6,7 +6,7 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-// The most cancellations of one identity and of one room within Retention. Each replication of a new one carries them all.
+// The most cancellations of one identity and of one room within Retention. A snapshot carries them all.
 const (
 	MaxIdentityCancellations = 64
 	MaxRoomCancellations     = 1024

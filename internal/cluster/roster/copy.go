@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/curvato/steadycall/internal/cluster/storeclock"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -13,7 +14,7 @@ type Copy struct {
 	// Members is in ID order, and Log is in version order. Copies may share a Log, whose elements are immutable.
 	Members []Record
 	Log     []Change
-	// Removals is immutable and in identity order. A Delta has it only if it has changed.
+	// Removals is immutable and in identity order. A Delta that is no snapshot has only the new ones, in any order.
 	Removals []Removal
 	// Attempts is in ID order. Only a snapshot has it, so that of a standby's Copy may be outdated.
 	Attempts []Attempts `json:",omitempty"`
@@ -22,6 +23,7 @@ type Copy struct {
 // newCopy applies log over members.
 func newCopy(header Header, members []Record, log []Change) Copy {
 	copied := Copy{Header: header, Members: members, Log: log}
+	copied.upgradeFormat()
 	copied.applyToMembers(log)
 	return copied
 }
@@ -34,6 +36,8 @@ type Delta struct {
 	// OlderChanges is the page of the log before version OlderChangesEnd, the oldest that the standby has been sent.
 	OlderChanges    []Change
 	OlderChangesEnd uint64
+	// ClockTime accompanies new Removals, and expires the earlier ones.
+	ClockTime storeclock.Time
 }
 
 // GetCopy returns the committed state.
@@ -62,7 +66,7 @@ func (w *Writer) HasUnsentChanges(cursor DeltaCursor) bool {
 // TakeDelta returns the next part of what a standby lacks, or nil, and advances cursor.
 func (w *Writer) TakeDelta(cursor *DeltaCursor) *Delta {
 	previous, log := cursor.header, w.Committed.log
-	hasNewRemovals := cursor.removalCount != w.removalCount
+	newRemovals := w.listRemovalsAfter(cursor.removalCount)
 	cursor.header, cursor.removalCount = w.header, w.removalCount
 	changes, isComplete := w.Committed.GetChanges(previous.Version)
 	if previous.Owner != w.header.Owner || !isComplete {
@@ -77,8 +81,8 @@ func (w *Writer) TakeDelta(cursor *DeltaCursor) *Delta {
 		return nil
 	}
 	delta := newDelta(Copy{Header: w.header, Log: changes}, false)
-	if hasNewRemovals {
-		delta.Removals = w.removals
+	if len(newRemovals) > 0 {
+		delta.Removals, delta.ClockTime = newRemovals, w.Clock.GetLowerBound()
 	}
 	if unsentCount > 0 {
 		delta.OlderChanges = getLastPage(log[:unsentCount])
@@ -122,7 +126,8 @@ func (c *Copy) ApplyDelta(delta *Delta) *Copy {
 	default:
 		c.Log = append(c.Log, delta.Log...)
 		if len(delta.Removals) > 0 {
-			c.Removals = delta.Removals
+			isExpired := func(removal Removal) bool { return removal.Expiry <= delta.ClockTime }
+			c.Removals = mergeRemovals(slices.DeleteFunc(slices.Clone(c.Removals), isExpired), delta.Removals)
 		}
 		c.applyToMembers(delta.Log)
 	}

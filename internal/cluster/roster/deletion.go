@@ -1,6 +1,10 @@
 package roster
 
-import "github.com/curvato/steadycall/internal/platform/eventloop"
+import (
+	"github.com/curvato/steadycall/internal/cluster/schema"
+	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
+)
 
 // maxBucketLosses bounds the size of a bucket's floor. A room that was lost before more losses than this counts as deleted.
 const maxBucketLosses = 8
@@ -57,4 +61,15 @@ func (h Header) GetDeletedVersion(version uint64) uint64 {
 		}
 	}
 	return h.Floors.Deleted.Version
+}
+
+// TrimRoom deletes all that DeleteRoom would, except the header and the Removals, unless header has changed. It does not retry.
+func TrimRoom(target store.Store, header Header, done func(error)) {
+	trimmed := header
+	trimmed.TrimmedVersion, trimmed.WriteTime = header.Version, header.WriteTime+1
+	trimmed.Meeting, trimmed.Messages = Meeting{StartVersion: header.Meeting.StartVersion}, MessagePosition{IsTracked: true}
+	trimmed.encode()
+	target.Execute(store.Transaction{If: newHeaderCondition(header), Then: []store.Operation{
+		trimmed.newPut(), schema.NewPrefixOperation(store.Delete, schema.GetRosterPrefix(header.Room)),
+	}}, func(_ store.Result, err error) { done(err) })
 }

@@ -32,7 +32,8 @@ func TestFirstFormatOpensWhole(t *testing.T) {
 	s := newUnreliableStore(1)
 	putFirstFormatRoom(s)
 	writer := s.claimRoom(t)
-	expected := []protocol.Member{{ID: 1, Identity: "a"}, {ID: 4, Identity: "c"}}
+	missing := protocol.GetDefaultRights()
+	expected := []protocol.Member{{ID: 1, Identity: "a", MissingRights: missing}, {ID: 4, Identity: "c", MissingRights: missing}}
 	if actual := s.readRoster(t); !slices.Equal(actual.Members, expected) || len(actual.Changes) != 2 || writer.Staged.FindRequest("b", "1") != 2 {
 		t.Fatalf("roster is %+v, expected members %+v and 2 changes", actual, expected)
 	}

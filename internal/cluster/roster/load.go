@@ -112,6 +112,7 @@ func (l *loader) finishLoad(header Header, entries [][]store.Entry) {
 // applyPages makes the pages the log of loaded, applies them in steps, and ends the load.
 func (l *loader) applyPages(loaded Copy, err error) {
 	loaded.Log = slices.Concat(l.pages...)
+	loaded.upgradeFormat()
 	hasLeft := map[protocol.MemberID]bool{}
 	eventloop.VisitInSteps(l.loop, loaded.Log, func(change Change) { loaded.applyToMember(&change, hasLeft) }, func() {
 		loaded.deleteMembers(hasLeft)

@@ -5,13 +5,20 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
 
-// OverrideLifetime is how long an Override lasts after its latest change. A longer one keeps more ended rooms in the store.
+// OverrideLifetime is how long an Override lasts after its latest change. It must exceed protocol.InvitationLifetime.
+// A longer one keeps more ended rooms in the store.
 const OverrideLifetime = 12 * time.Hour
 
+// MeetingTimeout is how long an empty room keeps its meeting. It outlasts the reload of its only member.
+// A longer one keeps more later meetings out of a room that was left locked.
+const MeetingTimeout = 2 * time.Minute
+
 // Meeting is the room's state apart from its members. Only a Change replaces it, so it is ordered with the roster.
+// The join that starts a meeting carries one in which every field but StartVersion is zero.
 type Meeting struct {
 	protocol.RoomState
 	// StartVersion precedes the meeting's first join. Leaves and Overrides up to it are those of an earlier meeting.
@@ -55,6 +62,36 @@ type Override struct {
 // GetMeeting returns the state at GetVersion.
 func (s *State) GetMeeting() Meeting { return s.meeting }
 
+// IsMeetingEndStored reports whether the latest meeting has been ended by a request, or the room has had none.
+func (h Header) IsMeetingEndStored() bool {
+	return h.MemberCount == 0 && (!h.IsStored() || h.EndVersion > h.Meeting.StartVersion)
+}
+
+// hasMeetingEnded reports whether the next join starts a meeting, in the state of h and log at now.
+func (h Header) hasMeetingEnded(log []Change, now eventloop.WallTime) bool {
+	return h.MemberCount == 0 && (h.EndVersion > h.Meeting.StartVersion || len(log) == 0 || log[len(log)-1].GetAge(now) >= MeetingTimeout)
+}
+
+// HasMeetingEnded reports whether the next staged join starts a meeting. Staged.GetMeeting is then that of the previous one.
+func (w *Writer) HasMeetingEnded(now eventloop.WallTime) bool {
+	header := Header{MemberCount: w.Staged.GetMemberCount(), EndVersion: w.GetEndVersion(), Meeting: w.Staged.meeting}
+	return header.hasMeetingEnded(w.Staged.log, now)
+}
+
+// GetEndVersion returns the staged Header.EndVersion.
+func (w *Writer) GetEndVersion() uint64 { return w.stagedHeader.EndVersion }
+
+// StageMeetingEnd stores an end at version, at which the room is empty. It commits with the change of version, and uses none itself.
+func (w *Writer) StageMeetingEnd(version uint64) {
+	w.stagedHeader.EndVersion = max(w.stagedHeader.EndVersion, version)
+	w.StageHeader()
+}
+
+// GetAge returns the time from the change to now.
+func (c *Change) GetAge(now eventloop.WallTime) time.Duration {
+	return now.ToStandard().Sub(c.Time.ToStandard())
+}
+
 // FindIdentityLeave returns the latest leave of identity in the log, or nil.
 func (s *State) FindIdentityLeave(identity string) *Change {
 	version, hasLeft := s.leaveVersions[identity]
@@ -83,7 +120,11 @@ func (w *Writer) GetOverride(identity string, startVersion uint64) Override {
 // StageOverride replaces that of identity, and sets its Serial and Version. It commits no later than the next staged change.
 func (w *Writer) StageOverride(identity string, override Override) {
 	override.Serial, override.Version = w.getRemoval(newOverrideKey(identity)).Override.Serial+1, w.Staged.version+1
-	w.stageRemoval(Removal{Identity: identity, Expiry: w.Clock.GetUpperBound().Add(OverrideLifetime), Override: override})
+	removal := Removal{Identity: identity, Expiry: w.Clock.GetUpperBound().Add(OverrideLifetime), Override: override}
+	if override.DemotedRights.IsHost {
+		removal.LastInvitationVersion = w.Staged.version
+	}
+	w.stageRemoval(removal)
 }
 
 // CountOverrides returns the number of unexpired Overrides after startVersion. It counts a staged one and the one that it replaces.

@@ -37,7 +37,7 @@ func ReadCommitted(loop *eventloop.Loop, source store.Store, room string, done f
 			done(Committed{}, err)
 			return
 		}
-		ReadCopy(loop, source, header, func(stored Copy, err error) { done(stored.toCommitted(), err) })
+		ReadCopy(loop, source, header, func(stored Copy, err error) { done(stored.toCommitted(loop.GetWallTime()), err) })
 	})
 }
 
@@ -52,6 +52,7 @@ func NewReadTransaction(room string) store.Transaction {
 }
 
 // ParseCommitted decodes the result of NewReadTransaction. An absent room is empty, at version 0.
+// It has no clock, and so does not apply MeetingTimeout.
 func ParseCommitted(result store.Result) (Committed, error) {
 	stored, err := parseRoom(result.Entries)
 	if stored.Header.IsIncomplete {
@@ -60,11 +61,14 @@ func ParseCommitted(result store.Result) (Committed, error) {
 	if err != nil {
 		return Committed{}, err
 	}
-	return stored.toCommitted(), nil
+	return stored.toCommitted(0), nil
 }
 
-func (c *Copy) toCommitted() Committed {
-	committed := Committed{Version: c.Header.Version, RoomState: c.Header.Meeting.RoomState, Members: make([]protocol.Member, len(c.Members)), Changes: ToProtocol(c.Log)}
+func (c *Copy) toCommitted(now eventloop.WallTime) Committed {
+	committed := Committed{Version: c.Header.Version, Members: make([]protocol.Member, len(c.Members)), Changes: ToProtocol(c.Log)}
+	if !c.Header.hasMeetingEnded(c.Log, now) {
+		committed.RoomState = c.Header.Meeting.RoomState
+	}
 	for index := range c.Members {
 		committed.Members[index] = c.Members[index].Member
 	}

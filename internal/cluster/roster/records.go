@@ -73,6 +73,10 @@ type Header struct {
 	Meeting Meeting `json:"meeting,omitzero"`
 	// Mutes is the state at Version.
 	Mutes RoomMutes `json:"mutes,omitzero"`
+	// EndVersion is the Version at the latest end by a host or the server API, or 0. The room was empty at that version.
+	EndVersion uint64 `json:"end,omitzero"`
+	// TrimmedVersion is the Version at the latest TrimRoom.
+	TrimmedVersion uint64 `json:"trimmed,omitzero"`
 	// IsIncomplete means that Restore has written only a part of the roster.
 	IsIncomplete bool `json:"incomplete,omitzero"`
 	// Encoded is the value of the header's key, or empty if the room does not exist. A rising WriteTime makes it unique.
@@ -138,12 +142,16 @@ type Record struct {
 	WithheldSources protocol.Publishing `json:"withheldSources,omitzero"`
 	// Token is the period of the join's access token. An older program writes none.
 	Token protocol.TokenPeriod `json:"token,omitzero"`
+	// TokenDigest is the protocol.HashToken of that token. An older program writes none.
+	TokenDigest string `json:"tokenDigest,omitempty"`
 	// Region is the token's claim or that of the join's gateway. It is empty in a cluster without regions.
 	Region string `json:"region,omitempty"`
 	// DemotedRights are those that a demotion has removed. Rights lacks them.
 	DemotedRights protocol.Rights `json:"demotedRights,omitzero"`
 	// Admission is zero unless the member has joined without any right, and has one now.
 	Admission Admission `json:"admission,omitzero"`
+	// InheritsAdmission means that a host has admitted an earlier member of the identity to this meeting.
+	InheritsAdmission bool `json:"inheritsAdmission,omitempty"`
 	// HasAudienceToken is the token's claim. VisibilityVersion is that of the latest update that has changed IsAudience, or 0.
 	HasAudienceToken  bool   `json:"audienceToken,omitempty"`
 	VisibilityVersion uint64 `json:"visibilityVersion,omitempty"`
@@ -159,6 +167,8 @@ type Change struct {
 	Time eventloop.WallTime `json:"time"`
 	// LogTime is that of the header with which it was committed. An older program writes none, and Time stands in for it.
 	LogTime eventloop.Time `json:"logTime,omitzero"`
+	// IsWithdrawal marks the leave of a member whose join was never confirmed. Its RequestID may be used again.
+	IsWithdrawal bool `json:"withdrawal,omitempty"`
 	// Command lets a later owner recognize the repetition of the command that has made the change.
 	Command CommandID `json:"command,omitzero"`
 	// Meeting, unless it is nil, replaces the room's. It is immutable.

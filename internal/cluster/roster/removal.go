@@ -17,6 +17,9 @@ import (
 // last earlier token expires. A longer one keeps more ended rooms in the store.
 const MinRemovalLifetime = 30 * 24 * time.Hour
 
+// maxRecentRemovals bounds the Removals by which a standby may lag before it is sent all of them.
+const maxRecentRemovals = 1024
+
 // Removal refuses the tokens of Identity, or of every identity if that is empty, that were issued up to LastIssueMillis, until Expiry.
 type Removal struct {
 	Identity string `json:"identity"`
@@ -25,25 +28,42 @@ type Removal struct {
 	// LastIssueMillis is on the wall clock, like a token's own times.
 	LastIssueMillis int64           `json:"lastIssue"`
 	Expiry          storeclock.Time `json:"clockExpiry"`
-	// Override, unless it is zero, makes this a record that refuses nothing.
+	// LastInvitationVersion refuses the invitations that Identity, or any host, has created up to that roster version.
+	LastInvitationVersion uint64 `json:"lastInvitation,omitzero"`
+	// Override, unless it is zero, makes this a record that refuses only those invitations.
 	Override Override `json:"override,omitzero"`
 }
 
 // StageRevocation refuses the tokens that identity has at the wall time nowMillis. It has joined with token. It removes no member.
 func (w *Writer) StageRevocation(identity string, token protocol.TokenPeriod, nowMillis int64) {
-	w.stageRemoval(w.newRevocation(identity, token, nowMillis))
-}
-
-// StageRoomRevocation is StageRevocation for every identity. It covers the tokens of the members that had joined at version.
-func (w *Writer) StageRoomRevocation(version uint64, nowMillis int64) {
-	removal := w.newRevocation("", protocol.TokenPeriod{}, nowMillis)
-	for _, record := range w.Staged.ListRecords()[:w.Staged.CountMembersUpTo(version)] {
-		removal = removal.mergeTimes(w.newRevocation("", record.Token, nowMillis))
+	removal := w.newRevocation(identity, token, w.Staged.version, nowMillis)
+	if present := w.Staged.GetMember(w.Staged.FindIdentity(identity)); present != nil && present.Token.IssueMillis > removal.LastIssueMillis {
+		// The identity has joined with a later token, whose invitations stay valid.
+		removal.LastInvitationVersion = uint64(present.ID) - 1
 	}
 	w.stageRemoval(removal)
 }
 
-func (w *Writer) newRevocation(identity string, token protocol.TokenPeriod, nowMillis int64) Removal {
+// FindInvitationRevocation returns the roster version at which the invitations of issuer became void, or 0 if they are valid.
+func (w *Writer) FindInvitationRevocation(issuer protocol.Issuer) (version uint64) {
+	for _, key := range []Removal{{Identity: issuer.Identity}, newOverrideKey(issuer.Identity), {}} {
+		if removal := w.getRemoval(key); w.isActive(removal) && issuer.RosterVersion <= removal.LastInvitationVersion {
+			version = max(version, removal.LastInvitationVersion)
+		}
+	}
+	return version
+}
+
+// StageRoomRevocation is StageRevocation for every identity. It covers the tokens of the members that had joined at version.
+func (w *Writer) StageRoomRevocation(version uint64, nowMillis int64) {
+	removal := w.newRevocation("", protocol.TokenPeriod{}, version, nowMillis)
+	for _, record := range w.Staged.ListRecords()[:w.Staged.CountMembersUpTo(version)] {
+		removal = removal.mergeTimes(w.newRevocation("", record.Token, version, nowMillis))
+	}
+	w.stageRemoval(removal)
+}
+
+func (w *Writer) newRevocation(identity string, token protocol.TokenPeriod, version uint64, nowMillis int64) Removal {
 	lifetimeMillis := max(MinRemovalLifetime.Milliseconds(), token.ExpiryMillis-nowMillis)
 	if token.IssueMillis != 0 {
 		// The application may have issued another token with the same lifetime just now.
@@ -52,7 +72,7 @@ func (w *Writer) newRevocation(identity string, token protocol.TokenPeriod, nowM
 	return Removal{
 		// The issuer's clock may be ahead.
 		Identity: identity, LastIssueMillis: max(nowMillis, token.IssueMillis, token.FutureIssueMillis),
-		Expiry: w.Clock.GetUpperBound() + storeclock.Time(lifetimeMillis),
+		Expiry: w.Clock.GetUpperBound() + storeclock.Time(lifetimeMillis), LastInvitationVersion: version,
 	}
 }
 
@@ -115,6 +135,16 @@ func (w *Writer) commitRemovals(committed *batch) {
 	kept := slices.DeleteFunc(slices.Clone(w.removals), func(removal Removal) bool { return slices.ContainsFunc(replaced, removal.hasSameKey) })
 	w.removals = slices.SortedFunc(slices.Values(append(kept, committed.removals...)), compareRemovals)
 	w.stagedRemovals, w.removalCount = w.stagedRemovals[len(committed.removals):], w.removalCount+len(committed.removals)
+	w.recentRemovals = append(w.recentRemovals, committed.removals...)
+	w.recentRemovals = w.recentRemovals[max(len(w.recentRemovals)-maxRecentRemovals, 0):]
+}
+
+// listRemovalsAfter returns the Removals that this Writer has committed after its first count, or else all.
+func (w *Writer) listRemovalsAfter(count int) []Removal {
+	if index := len(w.recentRemovals) - (w.removalCount - count); index >= 0 {
+		return slices.Clip(w.recentRemovals[index:])
+	}
+	return w.removals
 }
 
 // HasActiveRemovals reports whether one of the room's Removals has not expired at clockTime.
@@ -125,6 +155,7 @@ func (r Removal) hasSameKey(other Removal) bool { return compareRemovals(r, othe
 // mergeTimes returns the Removal that refuses what r or other does. Both have the same key, or other is zero.
 func (r Removal) mergeTimes(other Removal) Removal {
 	r.LastIssueMillis, r.Expiry = max(r.LastIssueMillis, other.LastIssueMillis), max(r.Expiry, other.Expiry)
+	r.LastInvitationVersion = max(r.LastInvitationVersion, other.LastInvitationVersion)
 	if other.Override.Serial > r.Override.Serial {
 		r.Override = other.Override
 	}

@@ -78,7 +78,7 @@ func (w *Writer) StageFeed(position FeedPosition, records []Record, mutes RoomMu
 		switch staged := w.Staged.GetMember(record.ID); {
 		case staged == nil:
 			span.MaxMemberID = max(span.MaxMemberID, record.ID)
-			w.stageChange(protocol.ChangeJoin, record, "")
+			w.stageChange(Change{Kind: protocol.ChangeJoin, Record: record})
 		case w.nextMutes != nil || mutes.ApplyTo(previousMutes.ApplyTo(*staged)) != record:
 			w.StageUpdate(record)
 		}

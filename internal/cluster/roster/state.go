@@ -41,8 +41,7 @@ func buildState(loop *eventloop.Loop, room Copy, done func(*State)) {
 	}
 	eventloop.VisitInSteps(loop, room.Log, func(change Change) {
 		if change.Kind == protocol.ChangeLeave {
-			state.requests[getRequestKey(&change.Record)] = change.Record.ID
-			state.leaveVersions[change.Record.Identity] = change.Version
+			state.recordLeave(&change)
 		}
 	}, func() {
 		eventloop.VisitInSteps(loop, room.Members, state.putMember, func() { done(state) })
@@ -122,18 +121,6 @@ func (s *State) FindChangeAfter(version uint64, isMatch func(*Change) bool) (fir
 	return first
 }
 
-// WasEmptySince reports whether a change in the log, at version or later, removed the last member without replacing it.
-func (s *State) WasEmptySince(version uint64) bool {
-	memberCount := s.GetMemberCount()
-	for index := len(s.log) - 1; index >= 0 && s.log[index].Version >= version; index-- {
-		if memberCount == 0 && s.log[index].Reason != protocol.LeaveReplaced {
-			return true
-		}
-		memberCount -= s.log[index].GetMemberCountDelta()
-	}
-	return false
-}
-
 func (s *State) putMember(record Record) {
 	if s.members.Get(record.ID) == nil {
 		s.addToSection(record.Section, 1)
@@ -141,6 +128,15 @@ func (s *State) putMember(record Record) {
 	s.members.Put(record.ID, &record)
 	s.identities[record.Identity] = record.ID
 	s.requests[getRequestKey(&record)] = record.ID
+}
+
+func (s *State) recordLeave(change *Change) {
+	s.leaveVersions[change.Record.Identity] = change.Version
+	if key := getRequestKey(&change.Record); change.IsWithdrawal {
+		delete(s.requests, key)
+	} else {
+		s.requests[key] = change.Record.ID
+	}
 }
 
 func (s *State) applyChange(change Change) {
@@ -156,7 +152,7 @@ func (s *State) applyChange(change Change) {
 		s.addToSection(change.Record.Section, -1)
 		s.members.Delete(change.Record.ID)
 		delete(s.identities, change.Record.Identity)
-		s.leaveVersions[change.Record.Identity] = change.Version
+		s.recordLeave(&change)
 	} else {
 		s.putMember(change.Record)
 	}
@@ -175,7 +171,9 @@ func (s *State) listExpiredChanges(header Header, maxCount int) []Change {
 func (s *State) pruneLog(version uint64) {
 	for ; len(s.log) > 0 && s.log[0].Version <= version; s.log = s.log[1:] {
 		if change := &s.log[0]; change.Kind == protocol.ChangeLeave {
-			delete(s.requests, getRequestKey(&change.Record))
+			if !change.IsWithdrawal {
+				delete(s.requests, getRequestKey(&change.Record))
+			}
 			if s.leaveVersions[change.Record.Identity] == change.Version {
 				delete(s.leaveVersions, change.Record.Identity)
 			}

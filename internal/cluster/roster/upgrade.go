@@ -39,3 +39,23 @@ func parseRemoval(entry store.Entry) (Removal, error) {
 	}
 	return stored.Removal, err
 }
+
+// upgradeFormat derives what earlier releases have not stored, in a Copy that has just been decoded.
+func (c *Copy) upgradeFormat() {
+	for index := range c.Members {
+		c.Members[index].listRights(c.Header.UpgradeVersion)
+	}
+	for index := range c.Log {
+		c.Log[index].Record.listRights(c.Header.UpgradeVersion)
+	}
+	if lastIndex := len(c.Log) - 1; c.Header.MemberCount == 0 && lastIndex >= 0 && c.Log[lastIndex].Reason == protocol.LeaveRoomEnded {
+		c.Header.EndVersion = max(c.Header.EndVersion, c.Log[lastIndex].Version)
+	}
+}
+
+// listRights sets MissingRights, which the record of a member that joined up to upgradeVersion lacks.
+func (r *Record) listRights(upgradeVersion uint64) {
+	if uint64(r.ID) <= upgradeVersion {
+		r.MissingRights = protocol.GetDefaultRights().Subtract(r.Rights)
+	}
+}

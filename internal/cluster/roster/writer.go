@@ -55,7 +55,9 @@ type Writer struct {
 	// removals is committed, immutable and in identity order. removalCount counts those that this Writer has committed.
 	removals, stagedRemovals []Removal
 	removalCount             int
-	attempts                 attemptKeys
+	// recentRemovals holds the last of those, in the order of their commits.
+	recentRemovals []Removal
+	attempts       attemptKeys
 	// ackedVersions holds the version that the Copy of each holder is known to have reached.
 	ackedVersions map[Grant]uint64
 	// commandID is set during StageCommand.
@@ -97,17 +99,26 @@ func buildWriter(loop *eventloop.Loop, target store.Store, stored Copy, done fun
 func (w *Writer) StageJoin(record Record) protocol.MemberID {
 	w.StageLeave(w.Staged.FindIdentity(record.Identity), protocol.LeaveReplaced)
 	record.ID = protocol.MemberID(w.Staged.version + 1)
-	w.stageChange(protocol.ChangeJoin, record, "")
+	w.stageChange(Change{Kind: protocol.ChangeJoin, Record: record})
 	return record.ID
 }
 
 // StageUpdate replaces the record of a member of Staged.
-func (w *Writer) StageUpdate(record Record) { w.stageChange(protocol.ChangeUpdate, record, "") }
+func (w *Writer) StageUpdate(record Record) {
+	w.stageChange(Change{Kind: protocol.ChangeUpdate, Record: record})
+}
 
 // StageLeave removes a member, if it is in Staged.
 func (w *Writer) StageLeave(id protocol.MemberID, reason protocol.LeaveReason) {
 	if record := w.Staged.GetMember(id); record != nil {
-		w.stageChange(protocol.ChangeLeave, *record, reason)
+		w.stageChange(Change{Kind: protocol.ChangeLeave, Record: *record, Reason: reason})
+	}
+}
+
+// StageWithdrawal is StageLeave for a member whose join no client has been told of. A repetition of that is a new join.
+func (w *Writer) StageWithdrawal(id protocol.MemberID) {
+	if record := w.Staged.GetMember(id); record != nil {
+		w.stageChange(Change{Kind: protocol.ChangeLeave, Record: *record, Reason: protocol.LeaveRemoved, IsWithdrawal: true})
 	}
 }
 
@@ -161,11 +172,10 @@ func (w *Writer) hasCommitted(target waiter) bool {
 	return target.version <= w.Committed.version && target.batchCount <= w.batchCount && target.removalCount <= w.removalCount
 }
 
-func (w *Writer) stageChange(kind protocol.ChangeKind, record Record, reason protocol.LeaveReason) {
-	w.Staged.applyChange(Change{
-		Version: w.Staged.version + 1, Kind: kind, Reason: reason, Record: record, Time: w.loop.GetWallTime(), Command: w.commandID,
-		Meeting: w.nextMeeting, Mutes: w.nextMutes,
-	})
+func (w *Writer) stageChange(change Change) {
+	change.Version, change.Time, change.Command = w.Staged.version+1, w.loop.GetWallTime(), w.commandID
+	change.Meeting, change.Mutes = w.nextMeeting, w.nextMutes
+	w.Staged.applyChange(change)
 	w.nextMeeting, w.nextMutes = nil, nil
 	w.scheduleBatch()
 }

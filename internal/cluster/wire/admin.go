@@ -106,11 +106,10 @@ type AdminReply struct {
 	// Enforcement means that a mute, removal or end is stored. Unless it IsEnforced, further replies can follow.
 	Enforcement *Enforcement
 	Takeovers   []Takeover
-	// SenderRights and HasWaitingRoom answer protocol.ActionInvite.
-	SenderRights   protocol.Rights
-	HasWaitingRoom bool
-	Coverage       *Coverage
-	Matches        []calls.Match
+	// Invitation answers protocol.ActionInvite. The gateway adds the room and the identity.
+	Invitation protocol.AccessClaims
+	Coverage   *Coverage
+	Matches    []calls.Match
 	// Rooms answers AdminListRecordingRequests.
 	Rooms []string
 	// AudiencePage answers protocol.ActionListAudience.

@@ -51,8 +51,13 @@ func AddProbes(routes *http.ServeMux, source Source) {
 	}))
 }
 
+// TokenVerifier has the method of protocol.Keyring that the handlers need.
+type TokenVerifier interface {
+	VerifyAdminToken(token string, now time.Time) (subject string, refusal *protocol.Error)
+}
+
 // NewHandler returns the handler of a process's monitoring port.
-func NewHandler(role config.Role, source Source, keyring *protocol.Keyring) http.Handler {
+func NewHandler(role config.Role, source Source, keyring TokenVerifier) http.Handler {
 	routes := http.NewServeMux()
 	AddProbes(routes, source)
 	routes.Handle("GET /metrics", newMetricsHandler(role, source))
@@ -65,7 +70,7 @@ func NewHandler(role config.Role, source Source, keyring *protocol.Keyring) http
 }
 
 // RequireAdminToken passes on only the requests whose bearer token is an admin token.
-func RequireAdminToken(keyring *protocol.Keyring, next http.Handler) http.Handler {
+func RequireAdminToken(keyring TokenVerifier, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		subject, refusal := VerifyBearerToken(keyring, request)
 		if refusal != nil {
@@ -78,7 +83,7 @@ func RequireAdminToken(keyring *protocol.Keyring, next http.Handler) http.Handle
 }
 
 // VerifyBearerToken returns the subject of the admin token of request, or its refusal at the present time.
-func VerifyBearerToken(keyring *protocol.Keyring, request *http.Request) (subject string, refusal *protocol.Error) {
+func VerifyBearerToken(keyring TokenVerifier, request *http.Request) (subject string, refusal *protocol.Error) {
 	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		return "", &protocol.Error{Code: protocol.ErrorInvalidToken, Message: `expected the header "Authorization: Bearer ADMIN_TOKEN"`}

@@ -2,7 +2,7 @@
 // released for roster.Retention, and adopts those that have lost owner and clients, whose members then time out.
 //
 // Invariants:
-//   - A room with an owner, an exposure record or an active revocation is never deleted.
+//   - A room with an owner or an exposure record is never deleted. One with an active revocation keeps that and its header.
 //   - Retention is measured on this node's clock, never against a time that another host wrote.
 //   - An owner's silence adopts no room. Its denial does, and so does its absence from the registry.
 package cleanup
@@ -129,12 +129,12 @@ func (s *Scanner) cleanRooms(headers []roster.Header, removalExpiries map[string
 			}
 		case !header.Exposure.IsEmpty():
 			exposed = append(exposed, header)
-		case !isRecorded, header.HasActiveRemovals(expiryClock):
+		case !isRecorded, header.HasActiveRemovals(expiryClock) && header.TrimmedVersion == header.Version:
 		case s.releases.observeHeader(header) >= roster.Retention:
 			expired = append(expired, header)
 		}
 	}
-	s.deleteRooms(expired)
+	s.deleteRooms(expired, expiryClock)
 	s.adoptExposedRooms(exposed)
 	// An owner rewrites the header, and deletes the expired Removals.
 	for _, name := range slices.Sorted(maps.Keys(unrecorded))[:min(len(unrecorded), maxRepairCount)] {
@@ -180,14 +180,18 @@ func (s *Scanner) adoptRoom(name string, lostEpoch profile.Epoch) {
 	s.config.Locate(&wire.Locate{Room: name, LostEpoch: lostEpoch, IsAdmitted: true, HasNoJoin: true})
 }
 
-// deleteRooms deletes one room at a time. After a failure the next scan finds the rest.
-func (s *Scanner) deleteRooms(headers []roster.Header) {
+// deleteRooms deletes one room at a time, apart from its revocations at clockTime. After a failure the next scan finds the rest.
+func (s *Scanner) deleteRooms(headers []roster.Header, clockTime storeclock.Time) {
 	if len(headers) == 0 {
 		return
 	}
-	roster.DeleteRoom(s.config.Store, headers[0], func(err error) {
+	deleteRoom := roster.DeleteRoom
+	if headers[0].HasActiveRemovals(clockTime) {
+		deleteRoom = roster.TrimRoom
+	}
+	deleteRoom(s.config.Store, headers[0], func(err error) {
 		if err == nil {
-			s.deleteRooms(headers[1:])
+			s.deleteRooms(headers[1:], clockTime)
 		}
 	})
 }

@@ -27,6 +27,11 @@ func TestMassResumeIsPacedAndSharesItsSnapshot(t *testing.T) {
 	t.Parallel()
 	const memberCount = 1200
 	c, sockets := startLargeRoom(t, memberCount)
+	// A member gets a replay only of the changes after its join.
+	for _, socket := range sockets {
+		socket.Send(protocol.ClientMessage{Update: &protocol.Update{Sequence: 1, Publishing: protocol.Publishing{Screen: true}}})
+	}
+	c.Loop.RunFor(2 * time.Second)
 	for _, socket := range sockets {
 		socket.IsClosed = true
 	}

@@ -158,7 +158,7 @@ func TestRestoreOfABackupCausesOneGap(t *testing.T) {
 				t.Fatal(err)
 			}
 			sender.IsOffline, receiver.IsOffline = test.isSenderAbsent, false
-			restartWithStore(c, image)
+			restartWithBackup(c, image)
 			c.Loop.RunFor(40 * time.Second)
 			killRoomOwner(c)
 			expected = append(expected, sendNumberedData(c, receiver, "later ", 1, 3*time.Second)...)

@@ -61,7 +61,7 @@ func TestLostMessageOfTheServerAPIIsReported(t *testing.T) {
 			}
 			sendServerData(t, c, receiver, "second")
 			if test.hasBackup {
-				restartWithStore(c, image)
+				restartWithBackup(c, image)
 			} else {
 				for _, standby := range standbys {
 					owner.ResetConnection(standby)
@@ -100,7 +100,7 @@ func TestLostMessageOfAGuestWhoseAdmissionARestoreHasUndoneIsReported(t *testing
 		runCommand(protocol.Command{Action: protocol.ActionAdmitAll})
 		closeConnection(c, receiver)
 		checkDataTexts(t, sendNumberedData(c, guest, "lost ", 1, 50*time.Millisecond), guest)
-		restartWithStore(c, image)
+		restartWithBackup(c, image)
 		guest.IsOffline, receiver.IsOffline = isGuestAbsent, false
 		c.Loop.RunFor(40 * time.Second)
 		checkDataTexts(t, nil, receiver)

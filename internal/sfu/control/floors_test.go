@@ -48,7 +48,7 @@ func TestResumeInRestoredRoomNeedsNoStore(t *testing.T) {
 	if _, err := backup.RestoreWithClock(newExecutor(image), &file, c.GetWallTime); err != nil {
 		t.Fatal(err)
 	}
-	restartWithStore(c, image)
+	restartWithBackup(c, image)
 	c.Loop.RunFor(5 * time.Second)
 	c.CheckRosters(member)
 	c.IsStoreDown = true

@@ -162,8 +162,9 @@ func New(config Config) *Node {
 		Node: calls.Node{Name: config.Name, Region: config.Region}, History: n.history,
 		Loop: n.loop, GetRunningTime: n.monitor.GetRunningTime, Gateways: n.gateways, NewGrant: n.newGrant,
 		Clock: n.clock, GetGeneration: n.store.GetOpenRecord, IsStoreFailing: n.store.IsFailing,
-		IsStoreRecovering: n.store.IsRecovering, IsAnyRegionCutOff: n.isAnyRegionCutOff,
-		SettleOutage: func() { n.creditOutage(0) }, TrackRetirement: n.trackRetirement, SendDismissal: n.sendDismissal,
+		IsStoreRecovering: func() bool { return n.store.IsRecovering() || n.monitor.IsStalling() },
+		IsAnyRegionCutOff: n.isAnyRegionCutOff,
+		SettleOutage:      func() { n.creditOutage(0) }, TrackRetirement: n.trackRetirement, SendDismissal: n.sendDismissal,
 		DataRates: config.DataRates, DataKeys: &n.dataKeys.Keyring, GetMirror: n.payloads.GetMirror, PostEvent: config.PostRoomEvent,
 	})
 	n.mediaPath = detector.NewMediaPath(n.loop, n.monitor.GetRunningTime, n.logger)

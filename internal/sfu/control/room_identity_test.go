@@ -136,6 +136,12 @@ func restartWithStore(c *cluster, image *memstore.Database) {
 	}
 }
 
+// restartWithBackup is restartWithStore for a restored image, whose members the operator lets resume.
+func restartWithBackup(c *cluster, image *memstore.Database) {
+	restartWithStore(c, image)
+	c.AcceptEarlierTokens()
+}
+
 func TestRestoredBackupIssuesNoNumberAgain(t *testing.T) {
 	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
@@ -150,7 +156,7 @@ func TestRestoredBackupIssuesNoNumberAgain(t *testing.T) {
 	if _, err := backup.RestoreWithClock(newExecutor(image), &file, c.GetWallTime); err != nil {
 		t.Fatal(err)
 	}
-	restartWithStore(c, image)
+	restartWithBackup(c, image)
 	c.Loop.RunFor(3 * time.Second)
 	checkLeaveReason(t, lost, protocol.LeaveRosterLost)
 	checkLeaveReason(t, lostInOtherRoom, protocol.LeaveRosterLost)

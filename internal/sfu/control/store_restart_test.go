@@ -122,7 +122,7 @@ func TestStoreRestartWithoutALossKeepsItsGenerationAndTokens(t *testing.T) {
 			t.Logf("the join took %s", c.WaitUntil(time.Second, "the newcomer joins", newcomer.IsConfirmed))
 			c.Loop.RunFor(5 * time.Second)
 			checkRoomWorks(t, c, clients)
-			if actual := c.ReadGeneration(); actual.ID != earlier.ID || actual.MinIssueMillis != 0 || actual.StoreID != c.Database.ID {
+			if actual := c.ReadGeneration(); actual.ID != earlier.ID || actual.MinIssueMillis != earlier.MinIssueMillis || actual.StoreID != c.Database.ID {
 				t.Fatalf("the generation is %+v, expected %+v with StoreID %d", actual, earlier, c.Database.ID)
 			}
 		})

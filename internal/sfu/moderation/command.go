@@ -8,8 +8,8 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-// MaxOverrides bounds the identities whose rights or blocks one meeting changes individually. Each replication of a new
-// roster.Override carries them all.
+// MaxOverrides bounds the identities whose rights or blocks one meeting changes individually. A snapshot carries every
+// roster.Override.
 const MaxOverrides = 1024
 
 // Operation stages one command whose action SetsState.

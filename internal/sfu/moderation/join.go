@@ -12,47 +12,55 @@
 package moderation
 
 import (
-	"time"
+	"cmp"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
-
-// MeetingTimeout is how long an empty room keeps its meeting. It outlasts the reload of its only member.
-// A longer one keeps more later meetings out of a room that was left locked.
-const MeetingTimeout = 2 * time.Minute
 
 // Join is the decision on a join that may be staged.
 type Join struct {
 	Record roster.Record
-	// newMeeting is nil unless the join starts a meeting in a room that has the state of an earlier one.
+	// newMeeting is nil unless the join starts a meeting.
 	newMeeting *roster.Meeting
 }
 
-// DecideJoin returns the Join for request, which has the rights of its token, and its MustWait as IsWaiting.
-// A refusal holds once the staged changes commit.
-func DecideJoin(writer *roster.Writer, request roster.Record, now eventloop.WallTime) (Join, *protocol.Error) {
-	join, meeting := Join{Record: request}, writer.Staged.GetMeeting()
-	if hasMeetingEnded(writer, now) {
+// DecideJoin returns the Join for request. A refusal holds once the staged changes commit.
+func DecideJoin(writer *roster.Writer, request JoinRequest) (Join, *protocol.Error) {
+	join, meeting := Join{Record: request.Record}, writer.Staged.GetMeeting()
+	if writer.HasMeetingEnded(request.Time) {
 		meeting = roster.Meeting{StartVersion: writer.Staged.GetVersion()}
 		join.newMeeting = &meeting
 	}
-	record, override := &join.Record, writer.GetOverride(request.Identity, meeting.StartVersion)
-	rights := request.Rights.Union(override.PromotedRights).Subtract(override.DemotedRights)
-	previous := findPreviousRecord(writer.Staged, request.Identity, meeting.StartVersion)
+	previous, refusal := checkCredentials(writer, &request, meeting.StartVersion)
+	if refusal != nil {
+		return Join{}, refusal
+	}
+	record, mustWait := &join.Record, request.Record.IsWaiting
+	override := writer.GetOverride(record.Identity, meeting.StartVersion)
+	promoted := override.PromotedRights
+	if request.IsInvitation() {
+		// Every holder of the link has its identity, so the promotion belongs to the client.
+		promoted = promoted.Subtract(promoted.Subtract(getRights(cmp.Or(previous, &roster.Record{}))))
+	}
+	rights := record.Rights.Union(promoted).Subtract(override.DemotedRights)
 	if previous != nil {
 		record.HandVersion, record.Attributes = previous.HandVersion, previous.Attributes
+		record.InheritsAdmission = !previous.IsWaiting &&
+			(previous.InheritsAdmission || previous.Admission.Version != 0 || mustWait && previous.HasSameToken(record))
 	}
 	switch {
-	case rights.IsHost, request.IsRecorder():
+	case rights.IsHost, record.IsRecorder(), record.InheritsAdmission:
 		record.IsWaiting = false
 	case previous != nil:
-		record.IsWaiting = previous.IsWaiting && (request.IsWaiting || meeting.HasWaitingRoom || meeting.IsLocked)
+		record.IsWaiting = mustWait || previous.IsWaiting && (meeting.HasWaitingRoom || meeting.IsLocked)
 	case meeting.IsLocked:
 		return Join{}, &protocol.Error{Code: protocol.ErrorRoomLocked, Message: "a host has locked the room"}
 	default:
-		record.IsWaiting = request.IsWaiting || meeting.HasWaitingRoom
+		record.IsWaiting = mustWait || meeting.HasWaitingRoom
+	}
+	if request.IsInvitation() && previous == nil && !request.mayReplace(writer.Staged, record) {
+		return Join{}, &protocol.Error{Code: protocol.ErrorForbidden, Message: "another client is in the room with this invitation"}
 	}
 	setRights(record, rights)
 	record.UpdateAudience(0)
@@ -71,31 +79,6 @@ func (j Join) Stage(writer *roster.Writer, section int) protocol.MemberID {
 	return writer.StageJoin(j.Record)
 }
 
-// hasMeetingEnded reports whether the room is empty since an end or for MeetingTimeout, and may hold state of that meeting.
-func hasMeetingEnded(writer *roster.Writer, now eventloop.WallTime) bool {
-	switch staged, log := writer.Staged, writer.Staged.GetLog(); {
-	case staged.GetMemberCount() > 0:
-		return false
-	case len(log) == 0:
-		return staged.GetMeeting().Version != 0 || writer.CountOverrides(staged.GetMeeting().StartVersion) > 0
-	default:
-		last := &log[len(log)-1]
-		return last.Reason == protocol.LeaveRoomEnded || now.ToStandard().Sub(last.Time.ToStandard()) >= MeetingTimeout
-	}
-}
-
-// findPreviousRecord returns the present member of identity, or its latest one in the log unless that was removed, or nil.
-func findPreviousRecord(staged *roster.State, identity string, startVersion uint64) *roster.Record {
-	if present := staged.GetMember(staged.FindIdentity(identity)); present != nil {
-		return present
-	}
-	leave := staged.FindIdentityLeave(identity)
-	if leave == nil || leave.Version <= startVersion || leave.Reason == protocol.LeaveRemoved || leave.Reason == protocol.LeaveRoomEnded {
-		return nil
-	}
-	return &leave.Record
-}
-
 // setRights lists rights in record, and applies them unless it is waiting.
 func setRights(record *roster.Record, rights protocol.Rights) {
 	record.IsHost, record.MissingRights = rights.IsHost, protocol.GetDefaultRights().Subtract(rights)
@@ -104,7 +87,7 @@ func setRights(record *roster.Record, rights protocol.Rights) {
 	}
 }
 
-// getRights inverts setRights. A record of an earlier release lists no rights.
+// getRights inverts setRights.
 func getRights(record *roster.Record) protocol.Rights {
 	if record.IsWaiting {
 		return record.GetListedRights()

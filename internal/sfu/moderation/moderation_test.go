@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/moderation"
@@ -161,7 +162,7 @@ func TestMeetingOutlastsAReloadAndNotAnEndOrItsTimeout(t *testing.T) {
 		m.runHostCommands(command{Action: protocol.ActionLock}, command{Action: protocol.ActionPromote, Identity: guest.Claims.Identity, Rights: hostRight})
 		m.leaveRoom(guest)
 		m.leaveRoom(m.host)
-		m.Loop.RunFor(moderation.MeetingTimeout - 10*time.Second)
+		m.Loop.RunFor(roster.MeetingTimeout - 10*time.Second)
 		checkEqual(t, "the refusal at an empty room", true, isLockedOut(m.startClient(nil)))
 		m.host = m.startClient(func(c *client) { c.Claims = m.host.Claims })
 		checkEqual(t, "the lock after a reload", true, m.host.RoomState.IsLocked)
@@ -170,7 +171,7 @@ func TestMeetingOutlastsAReloadAndNotAnEndOrItsTimeout(t *testing.T) {
 			m.Loop.RunFor(time.Second)
 		} else {
 			m.leaveRoom(m.host)
-			m.Loop.RunFor(moderation.MeetingTimeout)
+			m.Loop.RunFor(roster.MeetingTimeout)
 		}
 		checkEqual(t, "the next meeting's state", protocol.RoomState{}, m.startClient(nil).RoomState)
 		checkEqual(t, "the rights in the next meeting", guest.Claims.Rights, m.startClient(func(c *client) { c.Claims = guest.Claims }).Rights)
@@ -286,7 +287,10 @@ func TestInvitationAdmitsANewIdentityWithoutTheHostRight(t *testing.T) {
 	for range 2 {
 		claims, err := m.Keyring.VerifyAccessToken(m.runCommand(m.host, command{Action: protocol.ActionInvite}).Token, m.Loop.GetWallTime().ToStandard())
 		checkEqual(t, "the error", nil, err)
-		checkEqual(t, "the claims", protocol.AccessClaims{Room: room, Identity: claims.Identity, Rights: protocol.GetDefaultRights()}, claims)
+		checkEqual(t, "the claims", protocol.AccessClaims{
+			Room: room, Identity: claims.Identity, Rights: protocol.GetDefaultRights(),
+			Issuer: protocol.Issuer{Identity: m.host.Claims.Identity, RosterVersion: m.host.RosterVersion},
+		}, claims)
 		identities = append(identities, claims.Identity)
 	}
 	checkEqual(t, "the number of identities", 2, len(slices.Compact(identities)))

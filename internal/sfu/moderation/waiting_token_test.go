@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/sfu/moderation"
+	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -12,12 +12,13 @@ func TestGuestWhoMustWaitDoesSoBeforeTheFirstHost(t *testing.T) {
 	t.Parallel()
 	m := startMeeting(t, 0, 0)
 	m.runHostCommands(command{Action: protocol.ActionEnableWaitingRoom})
-	invitation, err := m.Keyring.VerifyAccessToken(m.runCommand(m.host, command{Action: protocol.ActionInvite}).Token, m.Loop.GetWallTime().ToStandard())
+	token := m.createInvitation(m.host)
+	invitation, err := m.Keyring.VerifyAccessToken(token, m.Loop.GetWallTime().ToStandard())
 	checkEqual(t, "the invitation's error", nil, err)
 	m.leaveRoom(m.host)
-	m.Loop.RunFor(moderation.MeetingTimeout)
+	m.Loop.RunFor(roster.MeetingTimeout)
 
-	guest := m.reloadClient(m.startClient(func(c *client) { c.Claims = invitation }))
+	guest := m.reloadWithReturnToken(m.joinWithToken(token, ""))
 	m.Loop.RunFor(2 * time.Second)
 	m.killOwner()
 	checkEqual(t, "IsWaiting in an empty room", true, m.readMember(guest).IsWaiting)
@@ -28,5 +29,5 @@ func TestGuestWhoMustWaitDoesSoBeforeTheFirstHost(t *testing.T) {
 	checkEqual(t, "HasWaitingRoom", false, m.host.RoomState.HasWaitingRoom)
 	checkEqual(t, "IsWaiting of another member", false, m.readMember(m.startClient(nil)).IsWaiting)
 	m.runHostCommands(command{Action: protocol.ActionAdmit, Identity: guest.Claims.Identity})
-	checkEqual(t, "the rights after the admission and a reload", invitation.Rights, m.reloadClient(guest).Rights)
+	checkEqual(t, "the rights after the admission and a reload", invitation.Rights, m.reloadWithReturnToken(guest).Rights)
 }

@@ -81,26 +81,30 @@ func (r *Room) wasTargetPresent(request *wire.AdminRequest) bool {
 	return record != nil && (leave == nil || leave.Version > request.RosterVersion)
 }
 
-// endMeeting removes every member, unless request has emptied the room before.
+// endMeeting ends the meeting that the room had at request.RosterVersion, whether or not it has members.
 // An earlier owner may have committed only some of its leaves.
 func (r *Room) endMeeting(request *wire.AdminRequest, reply func(wire.AdminReply)) {
 	staged := r.writer.Staged
-	// The members may have left between a failed attempt and this one, so an empty room's tokens are revoked too.
+	// An earlier delivery of request, a concurrent request or roster.MeetingTimeout may have ended it.
+	hasEnded := max(r.writer.GetEndVersion(), staged.GetMeeting().StartVersion) >= request.RosterVersion
+	version := staged.GetVersion()
+	if hasEnded {
+		version = min(request.RosterVersion, version)
+	}
 	if request.RevokesTokens {
-		r.writer.StageRoomRevocation(request.RosterVersion, request.WallTime.ToStandard().UnixMilli())
+		r.writer.StageRoomRevocation(version, request.WallTime.ToStandard().UnixMilli())
+		// A join with a revoked token precedes request, and so does the meeting that it has started.
+		hasEnded = hasEnded && !slices.ContainsFunc(staged.ListRecords(), r.writer.IsTokenRevoked)
 	}
-	// A change after RosterVersion is from an earlier delivery of request, or from a concurrent request.
-	applied := staged.FindChangeAfter(request.RosterVersion, func(change *roster.Change) bool {
-		return change.Reason == protocol.LeaveRoomEnded
-	})
-	switch {
-	case request.WasEmpty:
-		r.enforceEnd(min(request.RosterVersion, staged.GetVersion()), replyAbsence(request, reply))
-	case applied != nil && staged.WasEmptySince(applied.Version):
-		r.enforceEnd(staged.GetVersion(), reply)
-	default:
-		r.stageEnd(request.Command, staged.GetMemberCount() > maxAnnouncedEndSize, reply)
+	if request.WasEmpty && (hasEnded || staged.GetMemberCount() == 0) {
+		reply = replyAbsence(request, reply)
 	}
+	if hasEnded {
+		r.writer.StageMeetingEnd(staged.GetMeeting().StartVersion)
+		r.enforceEnd(r.writer.GetEndVersion(), reply)
+		return
+	}
+	r.stageEnd(request.Command, staged.GetMemberCount() > maxAnnouncedEndSize, reply)
 }
 
 // enforceEnd awaits the leaves of all members that had joined at version.
@@ -123,6 +127,7 @@ func (r *Room) stageEnd(command roster.CommandID, isUnannounced bool, reply func
 		r.endVersion = staged.GetVersion()
 	}
 	if staged.GetMemberCount() == 0 {
+		r.writer.StageMeetingEnd(staged.GetVersion())
 		r.enforceEnd(staged.GetVersion(), reply)
 		return
 	}
@@ -136,8 +141,9 @@ func (r *Room) stageEnd(command roster.CommandID, isUnannounced bool, reply func
 // removeIdentity revokes the identity's tokens, and removes its member, who may have joined again meanwhile.
 func (r *Room) removeIdentity(request *wire.AdminRequest, reply func(wire.AdminReply)) {
 	staged, wasPresent := r.writer.Staged, r.wasTargetPresent(request)
-	// A member may have left between a failed attempt and this one, and that leave revoked no token.
-	if record, leave := r.findTarget(request); wasPresent || leave != nil && leave.Reason != protocol.LeaveRemoved {
+	// A former member's tokens are revoked too. A further delivery of request has the same WallTime, and so adds none.
+	record, _ := r.findTarget(request)
+	if record != nil {
 		r.writer.StageRevocation(record.Identity, record.Token, request.WallTime.ToStandard().UnixMilli())
 		moderation.RevokePromotion(r.writer, record.Identity)
 		present := staged.GetMember(staged.FindIdentity(record.Identity))
@@ -145,8 +151,13 @@ func (r *Room) removeIdentity(request *wire.AdminRequest, reply func(wire.AdminR
 			r.writer.StageLeave(present.ID, protocol.LeaveRemoved)
 		}
 		r.writer.StageLeave(record.ID, protocol.LeaveRemoved)
+		if sender := staged.GetMember(request.Command.SenderID); sender != nil && staged.FindCommand(request.Command) == nil {
+			// Without a change that names the command, its repetition would revoke later tokens.
+			r.writer.StageUpdate(*sender)
+		}
 	}
-	if !wasPresent {
+	// The error of a host's command says that nothing has changed.
+	if record == nil || !wasPresent && request.Command.SenderID == 0 {
 		reply = replyAbsence(request, reply)
 	}
 	r.enforceRestriction(newRestriction(request, staged.GetVersion()), reply)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/sfu/moderation"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -67,28 +68,29 @@ func (r *Room) commitCancellation(identity, requestID string, done func(*protoco
 	r.holders.RunAfterReplicatedCommit(func() { done(nil) })
 }
 
+// decideJoin is the admission check of a new join, against the staged state with which it commits.
+func (r *Room) decideJoin(request *wire.Attach) (moderation.Join, *protocol.Error) {
+	present := r.members.Get(r.writer.Staged.FindIdentity(request.Member.Identity))
+	return moderation.DecideJoin(r.writer, moderation.JoinRequest{
+		Record: request.Member, Credentials: request.Credentials,
+		Generation: r.service.config.GetGeneration(), Time: r.loop.GetWallTime(),
+		IsPresentLeaving: present != nil && present.state.IsLeaving, HasPresentQuit: present != nil && present.state.HasQuit(),
+	})
+}
+
 // admitJoin reports whether a new join may be staged. Otherwise it has refused or deferred a, or has asked its gateway.
-// meetingRefusal is from moderation.DecideJoin.
-func (r *Room) admitJoin(a *attachment, meetingRefusal *protocol.Error) (section int, isAdmitted bool) {
+// refusal is from decideJoin.
+func (r *Room) admitJoin(a *attachment, refusal *protocol.Error) (section int, isAdmitted bool) {
 	request := &a.Request.Member
 	if r.writer.IsJoinCancelled(request.Identity, request.RequestID) {
 		r.writer.RunAfterCommit(func() { a.Refuse(wire.NewCancelledError()) })
 		return 0, false
 	}
-	if r.writer.IsTokenRevoked(request) {
-		message := "the identity was removed from the room or its tokens were revoked, and it needs a token whose \"iat\" claim is later than that"
-		r.writer.RunAfterCommit(func() { a.Refuse(&protocol.Error{Code: protocol.ErrorInvalidToken, Message: message}) })
-		return 0, false
-	}
-	if refusal := r.service.config.GetGeneration().CheckToken(request.Token); refusal != nil {
-		a.Refuse(refusal)
-		return 0, false
-	}
-	if meetingRefusal != nil {
-		// A later owner may have unlocked the room.
-		if a.chargeUnits(request.Identity, wire.CostlyUnits) {
+	if refusal != nil {
+		// A later owner may have unlocked the room. The key is no identity, so a refused client cannot use up a member's rate.
+		if a.chargeUnits("\xff"+request.Identity, wire.CostlyUnits) {
 			r.writer.StageHeader()
-			r.writer.RunAfterCommit(func() { a.Refuse(meetingRefusal) })
+			r.writer.RunAfterCommit(func() { a.Refuse(refusal) })
 		}
 		return 0, false
 	}
@@ -123,33 +125,14 @@ func (r *Room) admitJoin(a *attachment, meetingRefusal *protocol.Error) (section
 	return 0, false
 }
 
-// findJoin answers AdminFindJoin. Only a commit shows that no later owner has accepted the join.
+// findJoin answers AdminFindJoin, which only keeps an expired token from creating a room or passing a full gateway.
+// Only a commit shows that no later owner has accepted the join, or has had the member that it continues.
 func (r *Room) findJoin(request *wire.AdminRequest, reply func(wire.AdminReply)) {
-	if r.writer.Staged.FindRequest(request.Identity, request.RequestID) != 0 {
+	staged := r.writer.Staged
+	if staged.FindRequest(request.Identity, request.RequestID) != 0 ||
+		request.PreviousID != 0 && staged.FindRequest(request.Identity, request.PreviousRequestID) == request.PreviousID {
 		reply(wire.AdminReply{})
 		return
 	}
-	r.writer.StageHeader()
-	r.writer.RunAfterCommit(func() {
-		if r.mayReturn(request) {
-			reply(wire.AdminReply{})
-			return
-		}
-		reply(wire.AdminReply{
-			Error: &protocol.Error{Code: protocol.ErrorNotFound, Message: "the room has not accepted this join"},
-		})
-	})
-}
-
-// mayReturn reports whether request names the identity's latest member, which has timed out and has missed no end of the meeting.
-func (r *Room) mayReturn(request *wire.AdminRequest) bool {
-	staged := r.writer.Staged
-	if request.PreviousID == 0 || staged.FindIdentity(request.Identity) != 0 {
-		return false
-	}
-	leave := staged.FindIdentityLeave(request.Identity)
-	return leave != nil && leave.Reason == protocol.LeaveTimeout &&
-		leave.Record.ID == request.PreviousID && leave.Record.RequestID == request.PreviousRequestID &&
-		r.loop.GetWallTime().ToStandard().Sub(leave.Time.ToStandard()) < roster.Retention &&
-		staged.FindChangeAfter(leave.Version, func(change *roster.Change) bool { return change.Reason == protocol.LeaveRoomEnded }) == nil
+	r.replyAfterCommit(wire.AdminReply{Error: &protocol.Error{Code: protocol.ErrorNotFound, Message: "the room has not accepted this join"}}, reply)
 }

@@ -6,7 +6,6 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/sfu/gatewaylink"
-	"github.com/curvato/steadycall/internal/sfu/moderation"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -51,7 +50,7 @@ func (r *Room) handleAttach(a *attachment) {
 		return
 	}
 	if id == 0 {
-		join, refusal := moderation.DecideJoin(r.writer, *request, r.loop.GetWallTime())
+		join, refusal := r.decideJoin(a.Request)
 		section, isAdmitted := r.admitJoin(a, cmp.Or(refusal, r.checkRecorderJoin(request)))
 		if !isAdmitted {
 			return
@@ -66,11 +65,19 @@ func (r *Room) handleAttach(a *attachment) {
 
 func (r *Room) bindAfterCommit(a *attachment, id protocol.MemberID) {
 	r.writer.RunAfterCommit(func() {
-		if member := r.members.Get(id); member == nil {
-			a.Refuse(r.newLeftError(&roster.Record{Member: protocol.Member{ID: id}, RequestID: a.Request.Member.RequestID}))
-		} else if a.hasStagedJoin && !a.IsClosed() && a.member == nil {
+		switch request, member := &a.Request.Member, r.members.Get(id); {
+		case r.writer.Staged.FindRequest(request.Identity, request.RequestID) != id:
+			// Another attempt has withdrawn the join.
+			r.handleAttach(a)
+		case member == nil:
+			a.Refuse(r.newLeftError(&roster.Record{Member: protocol.Member{ID: id}, RequestID: request.RequestID}))
+		case r.service.config.GetGeneration().CheckToken(member.state.Record.Token) != nil:
+			// The join was staged before a loss of the store, so it is decided again.
+			r.writer.StageWithdrawal(id)
+			r.writer.RunAfterCommit(func() { r.handleAttach(a) })
+		case a.hasStagedJoin && !a.IsClosed() && a.member == nil:
 			member.confirmAttachment(a)
-		} else {
+		default:
 			r.handleAttach(a)
 		}
 	})

@@ -68,7 +68,7 @@ func (m *Member) sendSnapshot() {
 }
 
 // sendSnapshotIfBehind sends the whole roster if the log does not lead from the client's version to the room's, or
-// costs more.
+// costs more. No client gets the changes from before its member's join or admission.
 func (m *Member) sendSnapshotIfBehind() (isSent bool) {
 	if m.room.writer == nil {
 		return false
@@ -76,7 +76,7 @@ func (m *Member) sendSnapshotIfBehind() (isSent bool) {
 	version := m.attachment.rosterVersion
 	changes, isComplete := m.room.writer.Committed.GetChanges(version)
 	needsSnapshot := !isComplete || len(changes) > maxReplayedChanges || m.attachment.hasOtherHistory(version) ||
-		version < m.state.Record.Admission.Version
+		version < max(uint64(m.state.Record.ID), m.state.Record.Admission.Version)
 	if needsSnapshot {
 		m.sendSnapshot()
 	}

@@ -22,7 +22,7 @@ func (r *Room) runStateCommand(request *wire.AdminRequest, first *roster.Change,
 		var refusal *protocol.Error
 		switch command.Action {
 		case protocol.ActionInvite:
-			r.replyAfterCommit(wire.AdminReply{SenderRights: staged.GetMember(request.Command.SenderID).Rights, HasWaitingRoom: staged.GetMeeting().HasWaitingRoom}, reply)
+			r.replyAfterCommit(wire.AdminReply{Invitation: moderation.NewInvitation(staged, request.Command.SenderID)}, reply)
 			return
 		case protocol.ActionListAudience:
 			r.listAudience(command.Query, reply)

@@ -1,6 +1,7 @@
 package room
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -43,7 +44,7 @@ type waitingResume struct {
 // handleResume takes a resume, a repeated join or a reattachment for the member.
 func (m *Member) handleResume(a *attachment) {
 	r := m.room
-	if refusal := m.checkAttempt(a.Request); refusal != nil {
+	if refusal := cmp.Or(r.service.config.GetGeneration().CheckResume(m.state.Record.Token), m.checkAttempt(a.Request)); refusal != nil {
 		a.Refuse(refusal)
 		return
 	}

@@ -124,7 +124,7 @@ func (o *testOwner) claimRoom(epoch profile.Epoch) {
 // attachClient joins if id is 0, and otherwise resumes. The connection's ID is attempt.
 func (o *testOwner) attachClient(id protocol.MemberID, attempt uint32) {
 	record := roster.Record{Member: protocol.Member{ID: id, Identity: "alice"}, RequestID: "join", JoinAttempt: 1}
-	o.AddConnection(o.link, &wire.Attach{AttachmentID: uint64(attempt), Member: record, Attempt: attempt, TokenAttempt: 1})
+	o.AddConnection(o.link, &wire.Attach{AttachmentID: uint64(attempt), Member: record, Attempt: attempt, TokenAttempt: 1, Cursor: wire.Cursor{RosterVersion: uint64(id)}})
 }
 
 func newOwnerWithMember(t *testing.T) (*testOwner, protocol.MemberID) {

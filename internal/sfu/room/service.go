@@ -27,7 +27,8 @@ type Config struct {
 	GetGeneration func() generation.Record
 	// IsStoreFailing reports whether the latest transaction has failed.
 	IsStoreFailing func() bool
-	// IsStoreRecovering reports whether the generation after that of GetGeneration waits to open.
+	// IsStoreRecovering reports whether the generation after that of GetGeneration waits to open, or may do so
+	// unnoticed because the process has been paused.
 	IsStoreRecovering func() bool
 	// IsAnyRegionCutOff reports whether no member may time out, because no node of some region answers.
 	IsAnyRegionCutOff func() bool

@@ -90,6 +90,7 @@ func newGeneration(saved archive, stored snapshot) (generation.Record, error) {
 	}
 	storedRecord, storedErr := generation.DecodeRecord(stored.listEntries(schema.GenerationKey))
 	next := generation.NewSuccessor(generation.FormatID(rand.Uint64()), stored.storeID, savedRecord, storedRecord)
+	next.IsRestored = true
 	return next, errors.Join(savedErr, storedErr)
 }
 

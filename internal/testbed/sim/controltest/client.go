@@ -26,6 +26,8 @@ const (
 // roster's versions. Without a SilenceTimeout, every recovery is the servers' work.
 type Client struct {
 	Claims protocol.AccessClaims
+	// AccessToken, if it is set, replaces the token that Start signs for Claims.
+	AccessToken string
 	// Join is the first message, until Joined arrives.
 	Join protocol.Join
 	// AnswerDelay is how long the client takes to answer an offer.
@@ -151,7 +153,7 @@ func (c *Cluster) SignToken(claims protocol.AccessClaims) string {
 
 // Start connects the client, and keeps it connected until it has left.
 func (c *Client) Start() *Client {
-	c.Join.Token = c.cluster.SignToken(c.Claims)
+	c.Join.Token = cmp.Or(c.AccessToken, c.cluster.SignToken(c.Claims))
 	c.connect()
 	c.cluster.Loop.RunEvery(clientTickInterval, c.runTick)
 	return c

@@ -1,0 +1,75 @@
+package control_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/generation"
+	"github.com/curvato/steadycall/internal/cluster/store/memstore"
+	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
+	"github.com/curvato/steadycall/protocol"
+)
+
+func TestNewStoreRefusesATokenFromBeforeItsCreation(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{})
+	token := c.SignToken(protocol.AccessClaims{Room: room, Identity: "ada"})
+	c.Loop.RunFor(time.Second)
+	restartWithStore(c, memstore.New())
+	c.Loop.RunFor(2 * time.Second)
+	checkTokenIsRefused(t, c, token, protocol.ErrorTokenExpired)
+	c.WaitUntil(time.Second, "a join with a new token commits", c.NewClient(room).Start().IsAttached)
+}
+
+func TestNewStoreAcceptsEachTokenThatMayFollowItsCreation(t *testing.T) {
+	record := generation.Record{IsInitial: true, MinIssueMillis: 5400}
+	for issueMillis, isExpected := range map[int64]bool{0: true, 4000: false, 5000: true, 5399: false, 5400: true} {
+		if refusal := record.CheckToken(protocol.TokenPeriod{IssueMillis: issueMillis}); (refusal == nil) != isExpected {
+			t.Errorf("issueMillis %d has the refusal %v, expected its acceptance to be %t", issueMillis, refusal, isExpected)
+		}
+	}
+}
+
+func TestResumeAfterARestoreNeedsTheOperatorsConsent(t *testing.T) {
+	t.Parallel()
+	for _, acceptsTokens := range []bool{false, true} {
+		t.Run(fmt.Sprint(acceptsTokens), func(t *testing.T) {
+			c := controltest.New(t, controltest.Options{})
+			member := c.StartRoom(room, 1)[0]
+			restartWithStore(c, saveBackup(t, c))
+			c.Loop.RunFor(time.Second)
+			newcomer := c.NewClient(room).Start()
+			c.Loop.RunFor(15 * time.Second)
+			if member.IsAttached() || member.GetMediaNode() != nil || member.Errors[len(member.Errors)-1].Code != protocol.ErrorTokenExpired {
+				t.Fatalf("the backup's member has the errors %v, expected token-expired and neither signalling nor media", member.Errors)
+			}
+			newcomer.Disconnect()
+			c.WaitUntil(time.Second, "the member with a later token resumes", newcomer.IsConfirmed)
+			if acceptsTokens {
+				c.AcceptEarlierTokens()
+				c.WaitUntil(2*time.Second, "the backup's member resumes", member.IsConfirmed)
+			} else {
+				c.WaitUntil(20*time.Second, "the backup's member times out", func() bool { return member.HasLeft })
+			}
+		})
+	}
+}
+
+// The owner has not noticed the outage, so it stages the join.
+func TestJoinThatIsStagedBeforeALossIsCheckedAtItsCommit(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{})
+	c.StartRoom(room, 1)
+	token := c.SignToken(protocol.AccessClaims{Room: room, Identity: "ada"})
+	c.IsStoreDown = true
+	c.Loop.RunAfter(500*time.Millisecond, func() {
+		c.Database.Restore(memstore.New())
+		c.IsStoreDown = false
+	})
+	checkTokenIsRefused(t, c, token, protocol.ErrorTokenExpired)
+	checkTokenIsRefused(t, c, token, protocol.ErrorTokenExpired)
+	if stored := c.ReadRoster(room); len(stored.Members) != 1 || len(stored.Changes) != 3 {
+		t.Errorf("the roster is %+v, expected one member, and the join and leave of the other", stored)
+	}
+}

@@ -1,0 +1,205 @@
+package moderation_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// joinWithToken returns a client whose join has been accepted or refused.
+func (m *meeting) joinWithToken(token, returnToken string) *client {
+	c := m.NewClient(room)
+	c.Claims, _, _ = m.Keyring.ParseAccessToken(token, m.GetWallTime())
+	c.AccessToken, c.Join.ReturnToken, c.ExpectsOtherRights = token, returnToken, true
+	c.Start()
+	m.WaitUntil(15*time.Second, "the join has an answer", func() bool { return c.IsConfirmed() || findRefusal(c) != "" })
+	c.HasLeft = !c.IsConfirmed()
+	return c
+}
+
+func findRefusal(c *client) protocol.ErrorCode {
+	for _, err := range c.Errors {
+		if err.IsFatal && err.RetryAfterMillis == 0 {
+			return err.Code
+		}
+	}
+	return ""
+}
+
+// describeJoin returns "admitted", "waiting" or the code of the refusal.
+func describeJoin(c *client) string {
+	switch {
+	case c.MemberID == 0:
+		return string(findRefusal(c))
+	case c.Rights.HasAny():
+		return "admitted"
+	default:
+		return "waiting"
+	}
+}
+
+func (m *meeting) reloadWithReturnToken(previous *client) *client {
+	m.leaveRoom(previous)
+	return m.joinWithToken(previous.Join.Token, previous.ResumeToken)
+}
+
+func (m *meeting) createInvitation(host *client) string {
+	return m.runCommand(host, command{Action: protocol.ActionInvite}).Token
+}
+
+func (m *meeting) joinWithNewToken(previous *client) *client {
+	m.Loop.RunFor(10 * time.Millisecond)
+	return m.joinWithToken(m.SignToken(previous.Claims), "")
+}
+
+// removeByAPI returns the code of the reply's error, or "".
+func (m *meeting) removeByAPI(c *client) protocol.ErrorCode {
+	return m.awaitReply(func(done func(*protocol.Error)) {
+		m.Gateways[0].Gateway.RemoveMember(room, c.Claims.Identity, controltest.MapPending(done))
+	})
+}
+
+func (m *meeting) awaitReply(call func(done func(*protocol.Error))) (code protocol.ErrorCode) {
+	isDone := false
+	m.Gateways[0].Run(func() {
+		call(func(err *protocol.Error) {
+			if isDone = true; err != nil {
+				code = err.Code
+			}
+		})
+	})
+	m.WaitUntil(15*time.Second, "the request has a reply", func() bool { return isDone })
+	return code
+}
+
+func TestReturnContinuesOnlyTheTokenOfItsMember(t *testing.T) {
+	runInBothLayouts(t, func(t *testing.T, m *meeting) {
+		claims := m.NewClient(room).Claims
+		guestToken := m.SignToken(claims)
+		claims.Rights.IsHost = true
+		// The two tokens differ only in their rights.
+		hostToken := m.SignToken(claims)
+		guest := m.joinWithToken(guestToken, "")
+		guest.IsOffline = true
+		m.Loop.RunFor(2 * controltest.TokenLifetime)
+		checkEqual(t, "the return with another token", "token-expired", describeJoin(m.joinWithToken(hostToken, guest.ResumeToken)))
+		checkEqual(t, "the rights after the return", guest.Rights, m.joinWithToken(guestToken, guest.ResumeToken).Rights)
+	})
+}
+
+func TestMemberReloadsAfterItsTokenHasExpired(t *testing.T) {
+	runInBothLayouts(t, func(t *testing.T, m *meeting) {
+		m.runHostCommands(command{Action: protocol.ActionLock})
+		m.Loop.RunFor(2 * roster.Retention)
+		guest := m.reloadWithReturnToken(m.reloadWithReturnToken(m.guests[1]))
+		checkEqual(t, "the join after a leave", "admitted", describeJoin(guest))
+		guest = m.joinWithToken(guest.Join.Token, guest.ResumeToken)
+		checkEqual(t, "the join without a leave", "admitted", describeJoin(guest))
+		m.leaveRoom(guest)
+		checkEqual(t, "the join without a return token", "token-expired", describeJoin(m.joinWithToken(guest.Join.Token, "")))
+		m.Loop.RunFor(roster.Retention)
+		checkEqual(t, "the late join", "token-expired", describeJoin(m.joinWithToken(guest.Join.Token, guest.ResumeToken)))
+	})
+}
+
+func TestInvitationIsVoidOnceItsIssuerIsRemovedOrDemoted(t *testing.T) {
+	for _, action := range []command{{Action: protocol.ActionRemove}, {Action: protocol.ActionDemote, Rights: hostRight}} {
+		t.Run(string(action.Action), func(t *testing.T) {
+			runInBothLayouts(t, func(t *testing.T, m *meeting) {
+				issuer := m.startClient(func(c *client) { c.Claims.Rights.IsHost = true })
+				unused, otherToken := m.createInvitation(issuer), m.createInvitation(m.host)
+				present, absent := m.joinWithToken(m.createInvitation(issuer), ""), m.joinWithToken(m.createInvitation(issuer), "")
+				m.leaveRoom(absent)
+				revocation := action
+				revocation.Identity = issuer.Claims.Identity
+				m.runHostCommands(revocation)
+				m.killOwner()
+				checkEqual(t, "the unused invitation", "invalid-token", describeJoin(m.joinWithToken(unused, "")))
+				checkEqual(t, "the absent guest's return", "invalid-token", describeJoin(m.joinWithToken(absent.Join.Token, absent.ResumeToken)))
+				checkEqual(t, "the present guest's reload", "admitted", describeJoin(m.reloadWithReturnToken(present)))
+				checkEqual(t, "another host's invitation", "admitted", describeJoin(m.joinWithToken(otherToken, "")))
+
+				m.endByAPI(false)
+				issuer = m.joinWithNewToken(issuer)
+				checkEqual(t, "the invitation in the next meeting", "invalid-token", describeJoin(m.joinWithToken(unused, "")))
+				checkEqual(t, "a later invitation", "admitted", describeJoin(m.joinWithToken(m.createInvitation(issuer), "")))
+			})
+		})
+	}
+}
+
+func TestAdmissionOfAnInvitationBelongsToItsClient(t *testing.T) {
+	runInBothLayouts(t, func(t *testing.T, m *meeting) {
+		m.runHostCommands(command{Action: protocol.ActionEnableWaitingRoom})
+		token := m.createInvitation(m.host)
+		guest := m.joinWithToken(token, "")
+		checkEqual(t, "a second holder beside the waiting guest", "forbidden", describeJoin(m.joinWithToken(token, "")))
+		m.runHostCommands(command{Action: protocol.ActionPromote, Identity: guest.Claims.Identity, Rights: hostRight})
+		for range 100 {
+			m.joinWithToken(token, "")
+		}
+		m.Loop.RunFor(10 * time.Second)
+		checkEqual(t, "a second holder with another's return token", "forbidden", describeJoin(m.joinWithToken(token, m.host.ResumeToken)))
+		checkEqual(t, "the guest's errors", 0, len(guest.Errors))
+
+		m.leaveRoom(guest)
+		second := m.reloadWithReturnToken(m.joinWithToken(token, ""))
+		checkEqual(t, "a second holder after the guest's leave", "waiting", describeJoin(second))
+		checkEqual(t, "IsHost of the second holder", false, m.readMember(second).IsHost)
+		m.runHostCommands(command{Action: protocol.ActionLock})
+		guest = m.joinWithToken(token, guest.ResumeToken)
+		checkEqual(t, "IsHost after the guest's return", true, guest.Rights.IsHost)
+		checkEqual(t, "a second holder under the lock", "room-locked", describeJoin(m.joinWithToken(token, "")))
+	})
+}
+
+func TestRemovalAfterALeaveEndsTheAdmission(t *testing.T) {
+	for action, expected := range map[protocol.CommandAction]string{protocol.ActionLock: "room-locked", protocol.ActionEnableWaitingRoom: "waiting"} {
+		t.Run(string(action), func(t *testing.T) {
+			runInBothLayouts(t, func(t *testing.T, m *meeting) {
+				m.runHostCommands(command{Action: action})
+				m.leaveRoom(m.guests[0])
+				m.leaveRoom(m.guests[1])
+				m.runHostCommands(command{Action: protocol.ActionRemove, Identity: m.guests[0].Claims.Identity})
+				checkEqual(t, "the server API's reply", protocol.ErrorNotFound, m.removeByAPI(m.guests[1]))
+				for index, guest := range m.guests {
+					checkEqual(t, fmt.Sprint("the join of guest ", index), expected, describeJoin(m.joinWithNewToken(guest)))
+				}
+			})
+		})
+	}
+}
+
+func TestSecondRemovalRevokesTheLaterTokens(t *testing.T) {
+	runInBothLayouts(t, func(t *testing.T, m *meeting) {
+		checkEqual(t, "the first reply", "", m.removeByAPI(m.guests[1]))
+		m.Loop.RunFor(time.Second)
+		token := m.SignToken(m.guests[1].Claims)
+		checkEqual(t, "the second reply", protocol.ErrorNotFound, m.removeByAPI(m.guests[1]))
+		checkEqual(t, "the join", "invalid-token", describeJoin(m.joinWithToken(token, "")))
+	})
+}
+
+func TestAdmissionExpiresInAMeetingWithoutChanges(t *testing.T) {
+	runInBothLayouts(t, func(t *testing.T, m *meeting) {
+		m.leaveRoom(m.guests[1])
+		m.runHostCommands(command{Action: protocol.ActionLock})
+		m.Loop.RunFor(roster.Retention)
+		checkEqual(t, "the join", "room-locked", describeJoin(m.joinWithNewToken(m.guests[1])))
+	})
+}
+
+func TestOnlyAHostsAdmissionOverridesMustWait(t *testing.T) {
+	runInBothLayouts(t, func(t *testing.T, m *meeting) {
+		guest := m.guests[1]
+		guest.Claims.MustWait = true
+		guest = m.reloadClient(guest)
+		checkEqual(t, "the join without an admission", "waiting", describeJoin(guest))
+		m.runHostCommands(command{Action: protocol.ActionAdmit, Identity: guest.Claims.Identity})
+		checkEqual(t, "the second join after an admission", "admitted", describeJoin(m.reloadClient(m.reloadClient(guest))))
+	})
+}

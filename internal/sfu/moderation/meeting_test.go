@@ -1,0 +1,136 @@
+package moderation_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
+	"github.com/curvato/steadycall/protocol"
+)
+
+func (m *meeting) endByAPI(revokesTokens bool) protocol.ErrorCode {
+	return m.awaitReply(func(done func(*protocol.Error)) {
+		if revokesTokens {
+			m.Gateways[0].Gateway.EndRoomAndRevoke(room, controltest.MapPending(done))
+		} else {
+			m.Gateways[0].Gateway.EndRoom(room, controltest.MapPending(done))
+		}
+	})
+}
+
+func (m *meeting) readRoomState() (state protocol.RoomState) {
+	checkEqual(m.t, "the error of the read", "", m.awaitReply(func(done func(*protocol.Error)) {
+		m.Gateways[0].Gateway.ReadRoster(room, func(committed roster.Committed, err *protocol.Error) {
+			state = committed.RoomState
+			done(err)
+		})
+	}))
+	return state
+}
+
+// setStateAndLeave locks the room and promotes a guest. Everyone but the host then leaves.
+func (m *meeting) setStateAndLeave() {
+	m.runHostCommands(command{Action: protocol.ActionLock},
+		command{Action: protocol.ActionPromote, Identity: m.guests[0].Claims.Identity, Rights: hostRight})
+	for _, guest := range m.guests {
+		m.leaveRoom(guest)
+	}
+}
+
+func TestEndClearsTheMeetingWheneverTheLastMemberLeaves(t *testing.T) {
+	for _, delay := range []time.Duration{0, time.Millisecond, 2 * time.Millisecond, 5 * time.Millisecond, time.Second, time.Minute} {
+		for _, revokesTokens := range []bool{false, true} {
+			t.Run(fmt.Sprint(delay, revokesTokens), func(t *testing.T) {
+				runInBothLayouts(t, func(t *testing.T, m *meeting) {
+					m.setStateAndLeave()
+					m.host.Leave()
+					m.Loop.RunFor(delay)
+					if code := m.endByAPI(revokesTokens); code != "" {
+						checkEqual(t, "the reply", protocol.ErrorNotFound, code)
+					}
+					checkEqual(t, "the listed state", protocol.RoomState{}, m.readRoomState())
+					guest := m.joinWithNewToken(m.guests[0])
+					checkEqual(t, "the rights in the next meeting", protocol.GetDefaultRights(), guest.Rights)
+					checkEqual(t, "the state of the next meeting", protocol.RoomState{}, guest.RoomState)
+				})
+			})
+		}
+	}
+}
+
+func TestListedStateLastsAsLongAsTheMeeting(t *testing.T) {
+	runInBothLayouts(t, func(t *testing.T, m *meeting) {
+		m.setStateAndLeave()
+		m.leaveRoom(m.host)
+		m.Loop.RunFor(roster.MeetingTimeout - time.Second)
+		checkEqual(t, "IsLocked before the timeout", true, m.readRoomState().IsLocked)
+		m.Loop.RunFor(time.Second)
+		checkEqual(t, "the state after the timeout", protocol.RoomState{}, m.readRoomState())
+	})
+}
+
+func TestEndOfAnEmptyRoomVoidsReturnTokens(t *testing.T) {
+	t.Parallel()
+	m := startMeeting(t, 0, 0)
+	m.host.IsOffline = true
+	m.Loop.RunFor(2 * controltest.TokenLifetime)
+	checkEqual(t, "the reply", protocol.ErrorNotFound, m.endByAPI(false))
+	checkEqual(t, "the return", "token-expired", describeJoin(m.joinWithToken(m.host.Join.Token, m.host.ResumeToken)))
+}
+
+func TestNoRevokedMemberStaysAfterAnEndThatCrossesItsJoin(t *testing.T) {
+	t.Parallel()
+	for delay := time.Duration(0); delay < 8*time.Millisecond; delay += 250 * time.Microsecond {
+		for _, hasEnded := range []bool{false, true} {
+			m := startMeeting(t, 0, 0)
+			if m.leaveRoom(m.host); hasEnded {
+				m.endByAPI(false)
+			}
+			m.NewClient(room).Start()
+			m.Loop.RunFor(delay)
+			m.endByAPI(true)
+			m.Loop.RunFor(time.Second)
+			checkEqual(t, fmt.Sprint("the member count with the delay ", delay), 0, len(m.ReadRoster(room).Members))
+		}
+	}
+}
+
+func TestDelayedEndLeavesALaterMeetingRunning(t *testing.T) {
+	t.Parallel()
+	m := startMeeting(t, 0, 0)
+	delayed := wire.AdminRequest{Action: wire.AdminEndRoom, Room: room, RosterVersion: m.host.RosterVersion}
+	m.leaveRoom(m.host)
+	m.Loop.RunFor(roster.MeetingTimeout)
+	m.joinWithNewToken(m.host)
+	owner, _ := m.GetRoles(room)
+	delayed.Epoch = m.ReadHeader(room).Owner.Epoch
+	hasReply := false
+	m.ObserveEnvelope = func(_, _ *controltest.Process, envelope *wire.Envelope) {
+		hasReply = hasReply || envelope.AdminReply != nil
+	}
+	owner.Run(func() { owner.Node.HandleEnvelope(m.Gateways[0].Address, &wire.Envelope{AdminRequest: &delayed}) })
+	m.WaitUntil(time.Second, "the owner has answered", func() bool { return hasReply })
+	checkEqual(t, "the member count", 1, len(m.ReadRoster(room).Members))
+}
+
+func TestSyncReturnsNoChangeFromBeforeTheJoin(t *testing.T) {
+	runInBothLayouts(t, func(t *testing.T, m *meeting) {
+		m.endByAPI(false)
+		socket := m.Dial(m.Gateways[0])
+		socket.Send(protocol.ClientMessage{Join: &protocol.Join{
+			Token: m.SignToken(m.NewClient(room).Claims), RequestID: "request", Attempt: 1, IsSignallingOnly: true,
+		}})
+		m.Loop.RunFor(time.Second)
+		socket.Send(protocol.ClientMessage{Sync: &protocol.Sync{AcceptsRange: true}})
+		m.Loop.RunFor(time.Second)
+		checkEqual(t, "the number of messages", 2, len(socket.Received))
+		for _, message := range socket.Received {
+			if message.Joined == nil || len(message.Joined.Members) != 1 {
+				t.Errorf("the member has received %s, expected a joined with only its own entry", message.Encode())
+			}
+		}
+	})
+}
