@@ -75,15 +75,19 @@ func (m *meeting) reloadClient(previous *client) *client {
 	return m.startClient(func(c *client) { c.Claims = previous.Claims })
 }
 
-func (m *meeting) runCommand(sender *client, sent command) (result protocol.CommandResult) {
-	sequence := sender.SendCommand(sent)
+func (m *meeting) runCommand(sender *client, sent command) protocol.CommandResult {
+	return m.awaitResult(sender, sender.SendCommand(sent), sent)
+}
+
+// awaitResult repeats the command with sequence after each ErrorUnavailable. The result of an end is zero.
+func (m *meeting) awaitResult(sender *client, sequence uint32, sent command) (result protocol.CommandResult) {
 	m.WaitUntil(15*time.Second, "the command has a result", func() (hasResult bool) {
 		result, hasResult = sender.CommandResults[sequence]
 		if hasResult && result.Error != nil && result.Error.Code == protocol.ErrorUnavailable {
 			sender.RepeatCommand(sequence, sent)
 			return false
 		}
-		return hasResult
+		return hasResult || sent.Action == protocol.ActionEnd && sender.HasLeft
 	})
 	return result
 }

@@ -19,8 +19,7 @@ func (m *meeting) joinAs(identity string) *client {
 // repeatCommand sends the command with sequence again, and returns the code of its result.
 func (m *meeting) repeatCommand(sender *client, sequence uint32, sent command) protocol.ErrorCode {
 	sender.RepeatCommand(sequence, sent)
-	m.WaitUntil(15*time.Second, "the repetition has a result", func() bool { return sender.GetPendingCount() == 0 })
-	if err := sender.CommandResults[sequence].Error; err != nil {
+	if err := m.awaitResult(sender, sequence, sent).Error; err != nil {
 		return err.Code
 	}
 	return ""

@@ -41,7 +41,20 @@ func (m *meeting) callAPI(sent command) (code protocol.ErrorCode) {
 			code = err.Code
 		}
 	})
-	process.Run(func() { process.Gateway.RunCommand(room, sent, done) })
+	process.Run(func() {
+		switch sent.Action {
+		case protocol.ActionMute:
+			process.Gateway.MuteMember(room, sent.Identity, sent.Sources, done)
+		case protocol.ActionMuteAll:
+			process.Gateway.MuteAll(room, sent.Sources, done)
+		case protocol.ActionRemove:
+			process.Gateway.RemoveMember(room, sent.Identity, done)
+		case protocol.ActionEnd:
+			process.Gateway.EndRoom(room, done)
+		default:
+			process.Gateway.RunCommand(room, sent, done)
+		}
+	})
 	m.WaitUntil(15*time.Second, "the request has an answer", func() bool { return isDone })
 	return code
 }
