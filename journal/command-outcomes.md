@@ -26,3 +26,8 @@ the admin token's expiry is one already. The gateway now checks it again after i
 
 **Still open.** A caller that sends no key and a long-lived token is exposed to a proxy's delay as before. The gateway cannot tell
 a delayed request from a new one.
+
+**Reference model.** `TestRandomSchedulesFollowTheReferenceModel` compares 100 random steps with a model of the host guide: commands from members
+and the server API, leaves, joins, unmutes in flight, repetitions and faults, in empty rooms and across nodes. On commit 0ebace08, 26 of 60
+seeds fail: most by an unmute that survives a mute-all, the others by a join that inherits too much. Now 300 of 300 pass. It does not model tokens,
+data messages or a loss of the store. Run more with `go test ./internal/sfu/moderation -run ReferenceModel -model-seeds 300`.
