@@ -23,3 +23,7 @@ That is a longer silence than the old check asked of a link that simply stops. A
 ## `TestProcessOfThePreviousReleaseIsRefused`
 
 The previous release now has mesh version 2, which names the mismatch itself. The test expects that text in the outdated process's log, instead of version 1's decoding error. `TestDiallerOfAnotherVersionIsRefused` still covers version 1.
+
+## `TestRestartedGatewayListsNodesBesideADrainedOne`
+
+It expected a restarted gateway to omit the drained node, which [is a bug](bugs/drained-node-counts-as-lost.md). It now expects all three nodes.

@@ -43,7 +43,7 @@ func newAdminCommand() *cobra.Command {
 		newOperationCommand("mute-all ROOM SOURCES", "Turn off those sources of every member", admin.WriteConfirmation[wire.Enforcement]),
 		newOperationCommand("remove ROOM IDENTITY", "Remove a member, who cannot resume", admin.WriteConfirmation[wire.Enforcement]),
 		newEndCommand(),
-		newOperationCommand("drain NODE", "Move a node's calls to other nodes; it takes no new ones until it restarts", admin.WriteConfirmation[struct{}]),
+		newOperationCommand("drain NODE", "Move a node's calls to other nodes; it takes no new ones until it restarts", admin.WriteDrainStart),
 		newSendDataCommand(),
 		newRetireCommand(),
 		newOperationCommand("generation", "Show the store's generation, and the nodes that are lost or awaited", admin.WriteGeneration),

@@ -111,6 +111,7 @@ func New(config Config) *Gateway {
 	// A store without nodes stays unchanged, as a backup and a restore expect.
 	storeclock.StartAdvancing(g.loop, g.store, func() bool { return len(g.registry.ListNodes()) > 0 })
 	g.startRetiredRecordCleanup()
+	g.loop.RunEvery(inactiveDialInterval, g.dialInactiveNodes)
 	return g
 }
 

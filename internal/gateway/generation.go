@@ -149,7 +149,7 @@ func (g *Gateway) OpenGeneration(done func(GenerationStatus, *protocol.Error)) {
 			})
 		})
 	}
-	advance()
+	g.RunAfterNodeCheck(advance)
 }
 
 // AcceptEarlierTokens ends the open generation's refusal of earlier and undated access tokens.

@@ -187,8 +187,9 @@ func (l *nodeLink) updateState() {
 
 func (l *nodeLink) removeIfDead() {
 	g := l.gateway
-	node := g.registry.GetNode(l.peer.Address)
+	node, record := g.registry.GetNode(l.peer.Address), g.registry.GetRecord(l.peer.Address)
 	switch {
+	case record != nil && record.State == registry.StateInactive && l.peer.GetDelay() < nodeCheckTimeout:
 	case node == nil && l.routes.GetCount() == 0:
 		l.forgetRooms()
 		l.recordDeparture()

@@ -43,7 +43,7 @@ type NodeSummary struct {
 // knownNode is the latest record that the gateway has seen at one address.
 type knownNode struct {
 	record *registry.Node
-	// startTime is when the gateway first saw this incarnation.
+	// startTime is when the gateway first saw this incarnation active, or 0.
 	startTime eventloop.Time
 	// answeredTime and wasDraining are copied from the node's link when that closes, at closeTime.
 	answeredTime, closeTime eventloop.Time
@@ -66,12 +66,13 @@ func (g *Gateway) rememberNodes(updated []*registry.Node) {
 func (l *nodeLink) recordDeparture() {
 	g, address := l.gateway, l.peer.Address
 	known := g.knownNodes.Get(address)
-	if known == nil || known.closeTime != 0 {
+	if known == nil || l.peer.AnsweredTime < known.closeTime {
 		return
 	}
-	known.answeredTime, known.closeTime, known.wasDraining = l.peer.AnsweredTime, g.loop.Now(), l.peer.Load.IsDraining
+	closeTime := g.loop.Now()
+	known.answeredTime, known.closeTime, known.wasDraining = l.peer.AnsweredTime, closeTime, l.peer.Load.IsDraining
 	g.loop.RunAfter(departedNodeRetention, func() {
-		if g.knownNodes.Get(address) == known && known.closeTime != 0 {
+		if g.knownNodes.Get(address) == known && known.closeTime == closeTime {
 			g.knownNodes.Delete(address)
 		}
 	})
@@ -90,8 +91,8 @@ func (g *Gateway) ListNodes() []NodeSummary {
 	return summaries
 }
 
-// ListAllNodes returns the registered nodes, and those that have left the registry while this gateway
-// ran. It omits one that is down if a node with its name has started since at another address.
+// ListAllNodes returns the registered nodes, the inactive ones, and those that have been retired while this
+// gateway ran. It omits one that is down if a node with its name has started since at another address.
 func (g *Gateway) ListAllNodes() []NodeSummary {
 	summaries, knownNodes := g.ListNodes(), g.knownNodes.ListValues()
 	startTimes := map[string]eventloop.Time{}
@@ -103,7 +104,7 @@ func (g *Gateway) ListAllNodes() []NodeSummary {
 		summary := NodeSummary{
 			Name: node.Name, Address: node.Address, Zone: node.Zone, Region: node.Region, Load: wire.Load{IsDraining: known.wasDraining},
 		}
-		if link := g.links.Get(node.Address); link != nil && known.closeTime == 0 {
+		if link := g.links.Get(node.Address); link != nil && link.peer.AnsweredTime >= known.closeTime {
 			summary.IsUp, summary.Load, answeredTime = link.peer.IsUp(nodeTimeout), link.peer.Load, link.peer.AnsweredTime
 		}
 		isReplaced := !summary.IsUp && startTimes[node.Name] > max(answeredTime, known.startTime)
@@ -142,6 +143,7 @@ func (g *Gateway) isAwaitingRegistrations() bool {
 // RunAfterNodeCheck calls callback once each node has answered a recent heartbeat, or has been silent for nodeCheckTimeout.
 // What the gateway knew before may date from its own start or stall.
 func (g *Gateway) RunAfterNodeCheck(callback func()) {
+	g.dialInactiveNodes()
 	startTime := g.loop.Now()
 	pending := slices.DeleteFunc(slices.Clone(g.linkList), func(link *nodeLink) bool {
 		return link.peer.IsUp(nodeTimeout) && startTime.Sub(link.peer.AnsweredTime) < nodeCheckTimeout

@@ -117,3 +117,63 @@ func TestPausedNodeIsNotListedAsFirstStandby(t *testing.T) {
 		t.Errorf("the rooms are %+v, expected the first standby %s", rooms, standbys[1].Address)
 	}
 }
+
+func TestRetirementAfterAStallOfTheGatewaySparesTheRunningNodes(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{GatewayCount: 1, NodeName: "host"})
+	c.Loop.RunFor(time.Second)
+	stalled := c.Gateways[0]
+	c.Nodes[0].Kill()
+	stalled.SetPaused(true)
+	c.Loop.RunFor(6 * time.Second)
+	for _, node := range c.Nodes[1:] {
+		node.CloseConnection(stalled)
+	}
+	c.Loop.RunFor(time.Second)
+	stalled.SetPaused(false)
+	var retired []gateway.NodeIdentity
+	callAdmin(c, func(g *gateway.Gateway, done doneFunc) {
+		g.RetireNodes(gateway.NodeSelector{Node: "host"}, func(nodes []gateway.NodeIdentity, err *protocol.Error) {
+			retired = nodes
+			done(err)
+		})
+	})
+	if len(retired) != 1 || retired[0].Address != c.Nodes[0].Address {
+		t.Errorf("the retired nodes are %+v, expected only %s", retired, c.Nodes[0].Address)
+	}
+}
+
+func TestDrainedNodeIsKnownToRun(t *testing.T) {
+	for name, interrupt := range map[string]func(c *controltest.Cluster){
+		"after its pause": func(c *controltest.Cluster) {
+			c.Nodes[0].SetPaused(true)
+			c.Loop.RunFor(3 * time.Second)
+			c.Nodes[0].SetPaused(false)
+		},
+		"after a restart of the gateway": func(c *controltest.Cluster) {
+			c.Gateways[0].Kill()
+			c.Gateways[0].Restart()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := controltest.New(t, controltest.Options{GatewayCount: 1})
+			drainNode := func() {
+				if code := callAdmin(c, func(g *gateway.Gateway, done doneFunc) { g.DrainNode(c.Nodes[0].Address, done) }); code != "" {
+					t.Fatalf("drain: expected success, actual %s", code)
+				}
+			}
+			drainNode()
+			c.Loop.RunFor(5 * time.Second)
+			interrupt(c)
+			c.Loop.RunFor(30 * time.Second)
+			if lost := c.Gateways[0].Gateway.GetStatus().LostNodes; len(lost) > 0 {
+				t.Errorf("the lost nodes are %+v, expected none", lost)
+			}
+			if node := queryNode(c, c.Nodes[0].Address); !node.IsUp || !node.Load.IsDraining {
+				t.Errorf("expected a running, drained node, actual %+v", node)
+			}
+			drainNode()
+		})
+	}
+}

@@ -16,6 +16,9 @@ import (
 // Every node reads the retired records of its cell.
 const retiredRecordRetention = 12 * time.Hour
 
+// inactiveDialInterval is how long a drained node that has been silent can count as lost although it answers again.
+const inactiveDialInterval = 20 * time.Second
+
 // NodeIdentity names a forwarding node for an operator.
 type NodeIdentity struct {
 	Name    string `json:"name"`
@@ -57,6 +60,10 @@ func (s NodeSelector) String() string {
 // RetireNodes stores an operator's assertion that the selected nodes which do not answer have ended permanently.
 // done gets every selected node that is retired, so a repetition has the same result.
 func (g *Gateway) RetireNodes(selector NodeSelector, done func([]NodeIdentity, *protocol.Error)) {
+	g.RunAfterNodeCheck(func() { g.retireCheckedNodes(selector, done) })
+}
+
+func (g *Gateway) retireCheckedNodes(selector NodeSelector, done func([]NodeIdentity, *protocol.Error)) {
 	selected := slices.DeleteFunc(g.listRecords(), func(node *registry.Node) bool { return !selector.isMatch(node) })
 	ended := slices.DeleteFunc(slices.Clone(selected), func(node *registry.Node) bool {
 		return node.State != registry.StateRetired && !g.isLost(node)
@@ -103,15 +110,14 @@ func (g *Gateway) listRecords() []*registry.Node {
 	return g.registry.ListRecords()
 }
 
-// isLost reports whether node is not retired, and has been asked and does not answer.
+// isLost reports whether node is not retired, and has left heartbeats unanswered for nodeCheckTimeout. A closed
+// connection does not show that. An inactive node counts as lost until it answers, so act only after RunAfterNodeCheck.
 func (g *Gateway) isLost(node *registry.Node) bool {
-	if node.State == registry.StateRetired {
-		return false
+	link := g.links.Get(node.Address)
+	if link == nil || link.peer.AnsweredTime == 0 && node.State == registry.StateInactive {
+		return node.State == registry.StateInactive
 	}
-	if link := g.links.Get(node.Address); link != nil {
-		return link.peer.IsDown(nodeTimeout)
-	}
-	return node.State == registry.StateInactive && !slices.Contains(g.unlinked, node.Address)
+	return node.State != registry.StateRetired && link.peer.GetDelay() >= nodeCheckTimeout
 }
 
 func (g *Gateway) listUnretiredLostNodes() (lost []NodeIdentity) {
@@ -123,12 +129,16 @@ func (g *Gateway) listUnretiredLostNodes() (lost []NodeIdentity) {
 	return lost
 }
 
-// dialInactiveNodes finds out whether the nodes that were inactive before this gateway started still run, as a drained one may.
+// dialInactiveNodes finds out whether the inactive nodes still run, as a drained one may.
 func (g *Gateway) dialInactiveNodes() {
-	for _, node := range g.registry.ListRecords() {
-		if node.State == registry.StateInactive {
-			g.unlinked = append(g.unlinked, node.Address)
+	for _, node := range g.listRecords() {
+		if node.State != registry.StateInactive {
+			continue
 		}
+		if g.knownNodes.Get(node.Address) == nil {
+			g.knownNodes.Put(node.Address, &knownNode{record: node})
+		}
+		g.openLink(node.Address)
 	}
 }
 

@@ -119,7 +119,7 @@ func TestRestartedGatewayListsNodesBesideADrainedOne(t *testing.T) {
 	c.Loop.RunFor(3 * time.Second)
 	nodeCount := 0
 	sampleNodeList(c, func(nodes []gateway.NodeSummary) { nodeCount = len(nodes) })
-	if c.Loop.RunFor(time.Second); nodeCount != 2 {
-		t.Fatalf("the reply has %d nodes, expected 2", nodeCount)
+	if c.Loop.RunFor(time.Second); nodeCount != 3 {
+		t.Fatalf("the reply has %d nodes, expected 3", nodeCount)
 	}
 }

@@ -145,6 +145,12 @@ func WriteConfirmation[Reply any](output io.Writer, _ Reply) error {
 	return err
 }
 
+// WriteDrainStart writes the reply to POST drain as text.
+func WriteDrainStart(output io.Writer, _ struct{}) error {
+	_, err := fmt.Fprintln(output, "The drain has started. `steadycall admin nodes` shows the members that the node still has.")
+	return err
+}
+
 // WriteRetiredNodes writes the reply to POST retire as text.
 func WriteRetiredNodes(output io.Writer, nodes []gateway.NodeIdentity) error {
 	return writeTable(output, "RETIRED ADDRESS ZONE", nodes, listIdentityCells)

@@ -43,10 +43,13 @@ func (n *Node) isAnyRegionCutOff() bool {
 
 // updateRegions follows a change of the registry.
 func (n *Node) updateRegions() {
+	// An inactive node gets no heartbeats. It has drained, unless its region was already silent.
+	awaited := slices.DeleteFunc(n.registry.ListRecords(), func(node *registry.Node) bool {
+		return node.State == registry.StateRetired || node.State == registry.StateInactive && !n.isRegionCutOff(node.Region)
+	})
 	previous := n.regionReplyTimes
 	n.regionReplyTimes = map[string]eventloop.RunningTime{}
-	isRetired := func(node *registry.Node) bool { return node.State == registry.StateRetired }
-	for _, region := range registry.ListRegions(slices.DeleteFunc(n.registry.ListRecords(), isRetired)) {
+	for _, region := range registry.ListRegions(awaited) {
 		replyTime, isKnown := previous[region]
 		if !isKnown {
 			replyTime = n.monitor.GetRunningTime()
