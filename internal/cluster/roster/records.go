@@ -167,8 +167,6 @@ type Change struct {
 	Time eventloop.WallTime `json:"time"`
 	// LogTime is that of the header with which it was committed. An older program writes none, and Time stands in for it.
 	LogTime eventloop.Time `json:"logTime,omitzero"`
-	// IsWithdrawal marks the leave of a member whose join was never confirmed. Its RequestID may be used again.
-	IsWithdrawal bool `json:"withdrawal,omitempty"`
 	// Command lets a later owner recognize the repetition of the command that has made the change.
 	Command CommandID `json:"command,omitzero"`
 	// Meeting, unless it is nil, replaces the room's. It is immutable.

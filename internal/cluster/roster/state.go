@@ -132,11 +132,7 @@ func (s *State) putMember(record Record) {
 
 func (s *State) recordLeave(change *Change) {
 	s.leaveVersions[change.Record.Identity] = change.Version
-	if key := getRequestKey(&change.Record); change.IsWithdrawal {
-		delete(s.requests, key)
-	} else {
-		s.requests[key] = change.Record.ID
-	}
+	s.requests[getRequestKey(&change.Record)] = change.Record.ID
 }
 
 func (s *State) applyChange(change Change) {
@@ -171,9 +167,7 @@ func (s *State) listExpiredChanges(header Header, maxCount int) []Change {
 func (s *State) pruneLog(version uint64) {
 	for ; len(s.log) > 0 && s.log[0].Version <= version; s.log = s.log[1:] {
 		if change := &s.log[0]; change.Kind == protocol.ChangeLeave {
-			if !change.IsWithdrawal {
-				delete(s.requests, getRequestKey(&change.Record))
-			}
+			delete(s.requests, getRequestKey(&change.Record))
 			if s.leaveVersions[change.Record.Identity] == change.Version {
 				delete(s.leaveVersions, change.Record.Identity)
 			}

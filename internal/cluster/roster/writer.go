@@ -115,13 +115,6 @@ func (w *Writer) StageLeave(id protocol.MemberID, reason protocol.LeaveReason) {
 	}
 }
 
-// StageWithdrawal is StageLeave for a member whose join no client has been told of. A repetition of that is a new join.
-func (w *Writer) StageWithdrawal(id protocol.MemberID) {
-	if record := w.Staged.GetMember(id); record != nil {
-		w.stageChange(Change{Kind: protocol.ChangeLeave, Record: *record, Reason: protocol.LeaveRemoved, IsWithdrawal: true})
-	}
-}
-
 // IssueGrant gives a new epoch to a process. The grant may be used only after StageStandbys has committed it.
 func (w *Writer) IssueGrant(address string, incarnation uint64) Grant {
 	w.stagedHeader.LastEpoch++

@@ -69,7 +69,8 @@ func TestJoinThatIsStagedBeforeALossIsCheckedAtItsCommit(t *testing.T) {
 	})
 	checkTokenIsRefused(t, c, token, protocol.ErrorTokenExpired)
 	checkTokenIsRefused(t, c, token, protocol.ErrorTokenExpired)
-	if stored := c.ReadRoster(room); len(stored.Members) != 1 || len(stored.Changes) != 3 {
-		t.Errorf("the roster is %+v, expected one member, and the join and leave of the other", stored)
+	if stored := c.ReadRoster(room); len(stored.Members) != 2 {
+		t.Fatalf("the roster is %+v, expected the staged join to have committed", stored)
 	}
+	c.WaitUntil(time.Minute, "the entry without a connection times out", func() bool { return len(c.ReadRoster(room).Members) == 1 })
 }

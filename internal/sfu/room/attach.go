@@ -65,19 +65,11 @@ func (r *Room) handleAttach(a *attachment) {
 
 func (r *Room) bindAfterCommit(a *attachment, id protocol.MemberID) {
 	r.writer.RunAfterCommit(func() {
-		switch request, member := &a.Request.Member, r.members.Get(id); {
-		case r.writer.Staged.FindRequest(request.Identity, request.RequestID) != id:
-			// Another attempt has withdrawn the join.
-			r.handleAttach(a)
-		case member == nil:
-			a.Refuse(r.newLeftError(&roster.Record{Member: protocol.Member{ID: id}, RequestID: request.RequestID}))
-		case r.service.config.GetGeneration().CheckToken(member.state.Record.Token) != nil:
-			// The join was staged before a loss of the store, so it is decided again.
-			r.writer.StageWithdrawal(id)
-			r.writer.RunAfterCommit(func() { r.handleAttach(a) })
-		case a.hasStagedJoin && !a.IsClosed() && a.member == nil:
+		if member := r.members.Get(id); member == nil {
+			a.Refuse(r.newLeftError(&roster.Record{Member: protocol.Member{ID: id}, RequestID: a.Request.Member.RequestID}))
+		} else if a.hasStagedJoin && !a.IsClosed() && a.member == nil && !member.needsNewToken {
 			member.confirmAttachment(a)
-		default:
+		} else {
 			r.handleAttach(a)
 		}
 	})

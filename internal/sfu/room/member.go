@@ -64,6 +64,8 @@ type Member struct {
 	// isTimeoutPending means that its timeout waits for a write to show that the store is reachable.
 	isTimeoutPending   bool
 	hasJoinedThisOwner bool
+	// needsNewToken means that its join was staged before a loss of the store, which voids its token, and has committed after it.
+	needsNewToken bool
 	// hasRecordingNotice means that its client has acknowledged a recorder's entry, and that the room has had one since.
 	hasRecordingNotice bool
 }
@@ -134,6 +136,7 @@ func (r *Room) putMember(record *roster.Record) {
 	if m == nil {
 		m = r.addMember(record)
 		m.joinTime, m.hasJoinedThisOwner = r.loop.Now(), r.writer != nil
+		m.needsNewToken = m.hasJoinedThisOwner && r.service.config.GetGeneration().CheckToken(record.Token) != nil
 		if !m.hasJoinedThisOwner && record.Section == r.sectionIndex {
 			r.host.HandleUnreplicatedMember(record.ID, false)
 		}

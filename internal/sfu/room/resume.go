@@ -44,7 +44,7 @@ type waitingResume struct {
 // handleResume takes a resume, a repeated join or a reattachment for the member.
 func (m *Member) handleResume(a *attachment) {
 	r := m.room
-	if refusal := cmp.Or(r.service.config.GetGeneration().CheckResume(m.state.Record.Token), m.checkAttempt(a.Request)); refusal != nil {
+	if refusal := cmp.Or(m.checkGeneration(a.Request), m.checkAttempt(a.Request)); refusal != nil {
 		a.Refuse(refusal)
 		return
 	}
@@ -66,6 +66,15 @@ func (m *Member) handleResume(a *attachment) {
 	default:
 		r.loop.RunAfter(provisionalDelay, func() { m.bindProvisionally(a) })
 	}
+}
+
+// checkGeneration returns the refusal of a request whose access token precedes the store's generation, or nil.
+func (m *Member) checkGeneration(request *wire.Attach) *protocol.Error {
+	current := m.room.service.config.GetGeneration()
+	if m.needsNewToken && request.Member.ID == 0 {
+		return current.CheckToken(request.Member.Token)
+	}
+	return current.CheckResume(m.state.Record.Token)
 }
 
 // checkAttempt returns the refusal of a request whose attempt or resume token is superseded, or nil.
