@@ -65,14 +65,18 @@ func (c *coverage) listGaps(now time.Duration, isVideo bool, getReason func(peri
 	gaps, startTime := []Gap{}, c.reasons[0].time
 	for _, unproven := range (periodSet{{startTime, now}}).subtract(c.written).subtract(c.quiet.subtract(c.lost)) {
 		parts := append(c.splitByReason(unproven), reasonChange{time: unproven.end})
+		// onTime is when the source has come on within the period, or is -1.
+		onTime := time.Duration(-1)
 		for index, part := range parts[:len(parts)-1] {
-			next, previous := parts[index+1], parts[max(index-1, 0)]
+			next := parts[index+1]
 			switch isShort := next.time-part.time < maxProofDelay; {
+			case part.reason == GapOff:
+				onTime = next.time
+			case onTime >= 0 && unproven.end-onTime < maxProofDelay && part.reason != GapLeft && part.reason != GapNoNotice:
+				part.reason = GapOff
 			case part.reason != "":
 			case isShort && isSourceAbsent(next.reason):
 				part.reason = next.reason
-			case isShort && previous.reason == GapOff:
-				part.reason = GapOff
 			case isShort && len(parts) == 2 && (next.time == now || part.time == startTime && !isVideo):
 				// The proof is still on its way, or the member's session was still connecting.
 				continue
@@ -115,7 +119,7 @@ type roomCoverage struct {
 const maxReportGap = 500 * time.Millisecond
 
 func newRoomCoverage() roomCoverage {
-	return roomCoverage{periods: map[GapReason]*periodSet{GapNoRecorder: {}, GapInterruption: {}, GapSpeakerLimit: {}, GapScreenAudioLimit: {}}}
+	return roomCoverage{periods: map[GapReason]*periodSet{GapInterruption: {}, GapSpeakerLimit: {}, GapScreenAudioLimit: {}}}
 }
 
 func (c *roomCoverage) addReport(reportTime time.Duration) {

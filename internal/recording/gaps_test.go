@@ -177,7 +177,7 @@ func TestSuccessorListsTheTimeWithoutARecorder(t *testing.T) {
 			t.Fatal(err)
 		}
 		f.addInput(sdk.RecorderStatusReceived{Status: protocol.RecorderStatus{PredecessorAgeMillis: 3000, IsPredecessorOlder: isOlder}})
-		checkGaps(t, f.finishRecording().Gaps, Gap{expectedMillis, 0, GapNoRecorder})
+		checkGaps(t, f.finishRecording().Gaps, Gap{expectedMillis, 0, GapInterruption})
 	}
 }
 

@@ -58,9 +58,7 @@ const (
 
 // The reasons for a Gap of the Manifest, in which any source may be missing. The limits also name the Gaps of a Track.
 const (
-	// GapNoRecorder precedes the start, and has negative times. It follows the previous recorder's files.
-	GapNoRecorder GapReason = "no-recorder"
-	// GapInterruption is a failure of a node, or of the recorder's link.
+	// GapInterruption is a failure of the recorder's node or link, or of the previous recorder. That one starts at a negative time.
 	GapInterruption GapReason = "interruption"
 	// GapSpeakerLimit means that profile.MaxAudibleCount microphones were audible, and that more were on.
 	GapSpeakerLimit GapReason = "speaker-limit"

@@ -17,8 +17,8 @@ const (
 // notePredecessor lists the time in which the recording had no recorder. heardTime is the last sign of life of the
 // previous one. Unless isKnown, that may have been earlier, and only a manifest in the same output directory can tell.
 func (s *session) notePredecessor(heardTime time.Duration, isKnown bool) {
-	periods := s.coverage.periods[GapNoRecorder]
-	if len(*periods) > 0 {
+	periods := s.coverage.periods[GapInterruption]
+	if len(*periods) > 0 && (*periods)[0].start < 0 {
 		return
 	}
 	startTime := heardTime - maxCrashLoss

@@ -26,10 +26,7 @@ const (
 	maxQueuedInputs = 1 << 15
 )
 
-var (
-	errSlowDisk = fmt.Errorf("the disk is too slow: %d frames wait to be written", maxQueuedInputs)
-	errRoomLost = errors.New("the recorder has lost the room")
-)
+var errSlowDisk = fmt.Errorf("the disk is too slow: %d frames wait to be written", maxQueuedInputs)
 
 // endReasons has the leaves that complete a recording.
 var endReasons = map[protocol.LeaveReason]string{
@@ -136,7 +133,7 @@ func (r *recorder) waitForStart() (pending []input) {
 func (r *recorder) explainEnd(event client.Closed) (endReason string, err error) {
 	switch {
 	case event.Error == nil || endReasons[event.Error.LeaveReason] == "":
-		return "", fmt.Errorf("%w: %w", errRoomLost, r.room.GetError())
+		return "", fmt.Errorf("the recorder has lost the room: %w", r.room.GetError())
 	case event.Error.LeaveReason == protocol.LeaveRemoved && r.session.isRoomEmpty():
 		return "everyone has left", nil
 	default:

@@ -22,8 +22,9 @@ const (
 	pollInterval, maxPollInterval = 250 * time.Millisecond, time.Second
 	// pollTimeout lets a further poll meet protocol.RecorderJoinTimeout.
 	pollTimeout = 2 * time.Second
-	// failureDelay follows a recording that has failed on this machine, as on a full disk, and leaves its room to other recorders.
-	failureDelay = 30 * time.Second
+	// failureDelay follows a recording that has failed on this machine, as on a full disk, and gives other recorders the
+	// first turn. It is below protocol.RecorderJoinTimeout, so that a new start succeeds.
+	failureDelay = 2 * time.Second
 )
 
 // Config configures a recorder.
@@ -170,14 +171,11 @@ type recordingEnd struct {
 }
 
 func (c Config) serveRequest(ctx context.Context, request protocol.RecordingRequest) recordingEnd {
-	end := recordingEnd{room: request.Room}
-	if hasJoined, err := c.recordRequest(ctx, request); err != nil {
+	if _, err := c.recordRequest(ctx, request); err != nil {
 		c.Logger.Error("recording failed", "error", err)
-		if end.retryDelay = maxPollInterval; hasJoined && !errors.Is(err, errRoomLost) {
-			end.retryDelay = failureDelay
-		}
+		return recordingEnd{request.Room, failureDelay}
 	}
-	return end
+	return recordingEnd{room: request.Room}
 }
 
 // RecordRoom starts a recording of room, and returns when this recorder's part has ended. The end of ctx stops the recording.

@@ -192,9 +192,12 @@ func (s *session) noteAudioLimits(now time.Duration) {
 }
 
 func (s *session) writeManifest(now time.Duration) error {
-	s.manifest.DurationMillis, s.manifest.Tracks = now.Milliseconds(), make([]*Track, len(s.tracks))
-	for index, t := range s.tracks {
-		s.manifest.Tracks[index] = t.describe(now, &s.coverage)
+	s.manifest.DurationMillis, s.manifest.Tracks = now.Milliseconds(), make([]*Track, 0, len(s.tracks))
+	for _, t := range s.tracks {
+		// A node can still forward a member that has left before the recorder's join.
+		if t.Identity != "" || t.MemberID >= s.ownID {
+			s.manifest.Tracks = append(s.manifest.Tracks, t.describe(now, &s.coverage))
+		}
 	}
 	s.manifest.Gaps = s.coverage.listGaps(now)
 	return s.directory.writeManifest(&s.manifest)

@@ -167,3 +167,19 @@ func TestSoundAfterAStallOfTheCaptureKeepsItsTrueTime(t *testing.T) {
 		t.Errorf("the errors of the capture times are %v, expected at most 50 ms", errors)
 	}
 }
+
+func TestQuietSoundInLongPacketsIsRelayed(t *testing.T) {
+	const packetDuration = 120 * time.Millisecond
+	call := newSpreadCall(t)
+	speaker := call.selectPartition(0).addClient(clientConfig{up: goodLink, down: goodLink})
+	speaker.participant.SetPublishing(protocol.Publishing{Microphone: true})
+	speaker.sender.SetPublishing(protocol.Publishing{Microphone: true})
+	listener := call.selectPartition(1).addClient(clientConfig{up: goodLink, down: goodLink})
+	call.loop.RunEvery(packetDuration, func() {
+		speaker.sender.SendAudio(&uplink.AudioFrame{CaptureTime: call.loop.Now(), Level: profile.SpeechLevel + 5, Data: make([]byte, 80)})
+	})
+	call.loop.RunFor(20 * packetDuration)
+	if count := listener.audioCounts[speaker.id]; count < 17 {
+		t.Errorf("expected at least 17 of 20 packets in the other partition, actual %d", count)
+	}
+}

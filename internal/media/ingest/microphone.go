@@ -24,8 +24,8 @@ const (
 	VoicePriority = silentLevel + 1
 	// HangoverTime keeps a source forwarded through the pauses within speech.
 	HangoverTime = 500 * time.Millisecond
-	// maxSustainedGap is well below the 400 ms between the frames of comfort noise.
-	maxSustainedGap   = 100 * time.Millisecond
+	// maxSustainedGap exceeds the longest packet, of 120 ms, and is well below the 400 ms between the frames of comfort noise.
+	maxSustainedGap   = 170 * time.Millisecond
 	maxAudioFrameSize = red.MaxBlockSize
 	// For initialQueuePeriod every frame may have waited in a queue that is older than the first, which no estimate shows.
 	initialQueuePeriod = time.Second

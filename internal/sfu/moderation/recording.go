@@ -7,7 +7,7 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-// StageRecordingState stages the start or stop of the recording without a command. The room must have a member.
+// StageRecordingState stages the start or stop of the recording without a command. It stages nothing in a room without members.
 func StageRecordingState(writer *roster.Writer, action protocol.CommandAction) {
 	_ = Operation{Writer: writer, ID: roster.CommandID{Command: protocol.Command{Action: action}}}.stageMeetingChange()
 }

@@ -142,6 +142,28 @@ func TestWaitingGuestKeepsNoRecordingRunning(t *testing.T) {
 	})
 }
 
+func TestRemovalOfTheRecorderStopsTheRecording(t *testing.T) {
+	runInBothLayouts(t, func(t *testing.T, m *meeting) {
+		recorders := m.startRecordedMeeting()
+		m.runHostCommands(command{Action: protocol.ActionRemove, Identity: protocol.RecorderIdentity})
+		m.Loop.RunFor(5 * time.Second)
+		checkEqual(t, "the recording's state", false, m.isRecordingOn())
+		checkEqual(t, "the number of recorders", 1, len(*recorders))
+	})
+}
+
+func TestInterruptedRecordingEndsInAnEmptyRoom(t *testing.T) {
+	for absence, expected := range map[time.Duration]bool{5 * time.Second: true, 30 * time.Second: false} {
+		m := startMeeting(t, 0, 0)
+		m.leaveRoom(m.startWithOnlyRecorder())
+		m.leaveRoom(m.host)
+		m.Loop.RunFor(absence)
+		m.startClient(nil)
+		m.Loop.RunFor(time.Second)
+		checkEqual(t, fmt.Sprint("the recording's state after ", absence), expected, m.isRecordingOn())
+	}
+}
+
 func TestRecordingDoesNotPassToTheNextMeeting(t *testing.T) {
 	runInBothLayouts(t, func(t *testing.T, m *meeting) {
 		recorders := m.startRecordedMeeting()

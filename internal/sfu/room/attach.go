@@ -55,7 +55,7 @@ func (r *Room) handleAttach(a *attachment) {
 		if !isAdmitted {
 			return
 		}
-		r.prepareRecorderJoin(request)
+		r.prepareRecordingForJoin(request)
 		id, a.hasStagedJoin = join.Stage(r.writer, section), true
 		r.host.HandleCountChange()
 		r.holders.CheckStandbys()

@@ -87,9 +87,10 @@ func (r *Room) superviseRecorder(recorder *Member) {
 	})
 }
 
-// prepareRecorderJoin directly precedes the staging of the join of request.
-func (r *Room) prepareRecorderJoin(request *roster.Record) {
+// prepareRecordingForJoin directly precedes the staging of the join of request.
+func (r *Room) prepareRecordingForJoin(request *roster.Record) {
 	if !request.IsRecorder() {
+		r.stopAfterEmptyRoom()
 		return
 	}
 	state := &r.recording.recorder
@@ -113,6 +114,7 @@ func (r *Room) handleRecorderChanges(changes []roster.Change) {
 			for m := range r.members.IterateValues() {
 				m.hasRecordingNotice = false
 			}
+			r.writer.RunAfterCommit(r.stopIfDismissed)
 		}
 	}
 }

@@ -42,6 +42,14 @@ func (r *Room) findRecorder() (protocol.MemberID, *Member) {
 
 func (r *Room) isRecordingOn() bool { return r.writer.Staged.GetMeeting().RecordingVersion != 0 }
 
+// isRecordingDismissed reports whether the recording's last recorder was removed, or has left with the meeting's end. That is a stop.
+func (r *Room) isRecordingDismissed() bool {
+	staged := r.writer.Staged
+	leave := staged.FindIdentityLeave(protocol.RecorderIdentity)
+	return leave != nil && leave.Version > staged.GetMeeting().RecordingVersion && staged.FindIdentity(protocol.RecorderIdentity) == 0 &&
+		(leave.Reason == protocol.LeaveRemoved || leave.Reason == protocol.LeaveRoomEnded)
+}
+
 // needsRecorder reports whether the room admits a recorder: for a start, or to continue its recording.
 func (r *Room) needsRecorder() bool {
 	if r.writer == nil || r.isFollower() {
@@ -49,7 +57,7 @@ func (r *Room) needsRecorder() bool {
 	}
 	id, recorder := r.findRecorder()
 	if id == 0 {
-		return (len(r.recording.starts) > 0 || r.isRecordingOn()) && r.writer.Staged.GetMemberCount() > 0
+		return (len(r.recording.starts) > 0 || r.isRecordingOn() && !r.isRecordingDismissed()) && r.writer.Staged.GetMemberCount() > 0
 	}
 	return recorder != nil && r.writer.Staged.GetMemberCount() > 1 && r.isRecorderLost(recorder)
 }
@@ -118,7 +126,7 @@ func (r *Room) acceptStarts() {
 	}
 }
 
-// stageRecordingState starts or stops the meeting's recording, unless it is so already. The room must have a member.
+// stageRecordingState starts or stops the meeting's recording, unless it is so already or the room has no member.
 func (r *Room) stageRecordingState(action protocol.CommandAction) {
 	if r.isRecordingOn() != (action == protocol.ActionStartRecording) {
 		moderation.StageRecordingState(r.writer, action)
@@ -156,6 +164,25 @@ func (r *Room) hasAdmittedMember() bool {
 	return false
 }
 
+func (r *Room) stopIfDismissed() {
+	if r.isRecordingOn() && r.isRecordingDismissed() && r.writer.Staged.FindIdentityLeave(protocol.RecorderIdentity).Reason == protocol.LeaveRemoved {
+		r.stageRecordingState(protocol.ActionStopRecording)
+	}
+}
+
+// stopAfterEmptyRoom precedes the staging of a member's join. A room without a member cannot store the stop that was due.
+func (r *Room) stopAfterEmptyRoom() {
+	staged := r.writer.Staged
+	if log := staged.GetLog(); r.isRecordingOn() && staged.GetMemberCount() == 0 &&
+		(len(log) == 0 || r.loop.GetWallTime().ToStandard().Sub(log[len(log)-1].Time.ToStandard()) >= emptyRoomTimeout) {
+		r.loop.RunAfter(0, func() {
+			if id, _ := r.findRecorder(); !r.isClosed && id == 0 {
+				r.stageRecordingState(protocol.ActionStopRecording)
+			}
+		})
+	}
+}
+
 func (r *Room) runRecordingTick() {
 	if r.writer == nil || r.isFollower() {
 		return
@@ -166,6 +193,7 @@ func (r *Room) runRecordingTick() {
 		// An earlier release stored only the recorder's entry.
 		r.stageRecordingState(protocol.ActionStartRecording)
 	}
+	r.stopIfDismissed()
 	if !r.isRecordingOn() || r.writer.Staged.GetMemberCount() == 0 || r.hasAdmittedMember() {
 		state.emptyTime = 0
 	} else if state.emptyTime = cmp.Or(state.emptyTime, now); now.Sub(state.emptyTime) >= emptyRoomTimeout && r.writer.Staged.GetVersion() == r.rosterVersion {

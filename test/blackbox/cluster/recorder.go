@@ -98,7 +98,7 @@ func (c *Cluster) readRecording(directory string) ([]*record.Event, error) {
 		}
 	}
 	for _, g := range m.Gaps {
-		if g.Reason == "interruption" || g.Reason == "lost" {
+		if g.Reason == "interruption" || g.Reason == "lost" || g.Reason == "no-notice" {
 			recording.Gaps = append(recording.Gaps, [2]time.Duration{
 				startTime + time.Duration(g.StartMs)*time.Millisecond, startTime + time.Duration(g.EndMs)*time.Millisecond,
 			})
