@@ -76,6 +76,8 @@ func (k *attemptKeys) appendOperations(operations []store.Operation, room string
 	k.writing = staged[:min(len(staged), store.MaxOperations-len(operations))]
 	for _, attempts := range k.writing {
 		operations = append(operations, attempts.newPut(room))
+		// A section can get an ID again after a loss of the store. The put then replaces the former member's key.
+		k.obsoleteIDs = slices.DeleteFunc(k.obsoleteIDs, func(id protocol.MemberID) bool { return id == attempts.MemberID })
 	}
 	k.deletingCount = min(len(k.obsoleteIDs), store.MaxOperations-len(operations))
 	for _, id := range k.obsoleteIDs[:k.deletingCount] {

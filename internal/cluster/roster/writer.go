@@ -2,6 +2,7 @@ package roster
 
 import (
 	"bytes"
+	"errors"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/store"
@@ -29,7 +30,7 @@ type Writer struct {
 	// HandleWrite then follows the commit of each transaction, after its HandleCommit.
 	BuildExposure func(standbys []Grant, changes []Change) Exposure
 	HandleWrite   func()
-	// HandleFenced reports that another node has claimed the room. It is the
+	// HandleFenced reports that another node has claimed the room, or that the store has refused a transaction. It is the
 	// last call; the staged changes are lost, except that the batch in flight may have committed.
 	HandleFenced func(owner Grant)
 	// HandleLoss reports that the store has lost committed changes. The write is repeated until they are restored.
@@ -190,6 +191,9 @@ func (w *Writer) executeBatch() {
 func (w *Writer) handleResult(result store.Result, err error) {
 	switch {
 	case w.isClosed:
+	case errors.Is(err, store.ErrRefused):
+		// Another owner continues from the stored state, without the staged changes that the store refuses.
+		w.handleOtherHeader(Header{}, false)
 	case err != nil:
 		// The same transaction is repeated: its condition lets only one copy commit.
 		w.timer.SetAfter(RetryInterval)

@@ -4,9 +4,12 @@ package store
 
 import "errors"
 
-// ErrUnknownOutcome is wrapped by every error of Execute: the transaction may
+// ErrUnknownOutcome is wrapped by every error of Execute except ErrRefused: the transaction may
 // have committed, or may still commit later.
 var ErrUnknownOutcome = errors.New("store transaction has an unknown outcome")
+
+// ErrRefused means that the store takes the transaction for invalid. It has not committed, and no repetition will.
+var ErrRefused = errors.New("store has refused the transaction")
 
 // MaxOperations is the limit on conditions, and on operations in each branch, of one Transaction.
 const MaxOperations = 128

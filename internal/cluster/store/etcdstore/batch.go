@@ -1,6 +1,7 @@
 package etcdstore
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -174,11 +175,13 @@ func (b *batcher) takeBatch() (batch []queuedRequest, sent transmission) {
 	return batch, sent
 }
 
-// runBatch returns the error that each transaction of batch has received.
+// runBatch returns the failure of the store, if there was one. A refusal is none.
 func (b *batcher) runBatch(batch []queuedRequest) error {
 	if len(batch) == 1 {
 		response, err := b.send(batch[0].TxnRequest)
-		batch[0].done(response, err)
+		if batch[0].done(response, err); isRefusal(err) {
+			return nil
+		}
 		return err
 	}
 	if b.isReadOnly {
@@ -189,6 +192,9 @@ func (b *batcher) runBatch(batch []queuedRequest) error {
 		request.Success[index] = &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: queued.TxnRequest}}
 	}
 	response, err := b.send(request)
+	if isRefusal(err) {
+		return b.runHalves(batch)
+	}
 	for index, queued := range batch {
 		var nested *pb.TxnResponse
 		if err == nil {
@@ -198,6 +204,11 @@ func (b *batcher) runBatch(batch []queuedRequest) error {
 		queued.done(nested, err)
 	}
 	return err
+}
+
+// runHalves repeats a refused batch, so that only its invalid transactions fail.
+func (b *batcher) runHalves(batch []queuedRequest) error {
+	return cmp.Or(b.runBatch(batch[:len(batch)/2]), b.runBatch(batch[len(batch)/2:]))
 }
 
 func copyHeader(header *pb.ResponseHeader) *pb.ResponseHeader {

@@ -146,6 +146,9 @@ func (c *Client) sendRequest(request *pb.TxnRequest, options sendOptions) (*pb.T
 		defer cancel()
 	}
 	response, err := selected.endpoint.kv.Txn(ctx, request, grpc.PerRPCCredentials(connectionCheck{selected.endpoint, options.maxConnectionNumber}))
+	if isRefusal(err) {
+		return nil, fmt.Errorf("%w: member %s: %w", store.ErrRefused, selected.endpoint.address, err)
+	}
 	if err != nil {
 		err = cmp.Or(context.Cause(ctx), err)
 		selected.reportFailure()

@@ -9,6 +9,12 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 )
 
+// isRefusal reports whether etcd has found a request invalid. It checks a nested one as a whole, before any effect.
+func isRefusal(err error) bool {
+	return errors.Is(err, rpctypes.ErrGRPCDuplicateKey) || errors.Is(err, rpctypes.ErrGRPCTooManyOps) ||
+		errors.Is(err, rpctypes.ErrGRPCRequestTooLarge) || errors.Is(err, rpctypes.ErrGRPCEmptyKey)
+}
+
 // WriteFailures counts the requests with writes that have failed, by cause.
 type WriteFailures struct {
 	// NoSpace means that the store's database is over its quota.

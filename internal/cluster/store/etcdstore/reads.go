@@ -20,6 +20,9 @@ func (b *batcher) runReads(batch []queuedRequest) error {
 		request.Success = append(request.Success, queued.Success...)
 	}
 	response, err := b.send(request)
+	if isRefusal(err) {
+		return b.runHalves(batch)
+	}
 	start := 0
 	for _, queued := range batch {
 		if err != nil {
