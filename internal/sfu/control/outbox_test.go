@@ -268,7 +268,7 @@ func TestFailedEventIsDroppedAlone(t *testing.T) {
 		}
 		c.StartRoom(room, 2)
 		expected := listExpectedEvents(c)[1:]
-		c.Loop.RunFor(6 * time.Minute)
+		c.Loop.RunFor(61 * time.Minute)
 		checkUniqueEvents(t, c, expected)
 		if isRetryable != (len(attempts) > 1) || attempts[0].ID != attempts[len(attempts)-1].ID {
 			t.Errorf("isRetryable %t: attempts are %+v", isRetryable, attempts)

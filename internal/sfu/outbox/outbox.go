@@ -27,11 +27,14 @@ const (
 	// An event is retried with doubling delays, and holds up its room's later events meanwhile.
 	firstRetryDelay = 250 * time.Millisecond
 	maxRetryDelay   = 15 * time.Second
-	// eventRetryPeriod is how long after an event was queued a failed attempt is repeated.
-	eventRetryPeriod = 5 * time.Minute
-	// maxEventWait bounds the log while attempts time out more slowly than events arise.
-	// After a failed attempt, older events are dropped without one of their own.
-	maxEventWait = time.Hour
+	// eventRetryPeriod is how long the receiver must have failed, and an event have waited, before a failure drops it.
+	// A longer one covers longer outages, in which the store keeps every room's log and each ended room an owner.
+	eventRetryPeriod = time.Hour
+	// maxEventWait bounds the log while attempts time out more slowly than events arise. Once the receiver has failed
+	// for that long, older events are dropped without an attempt of their own.
+	maxEventWait = 2 * eventRetryPeriod
+	// maxRequestedDelay bounds a Retry-After.
+	maxRequestedDelay = 5 * time.Minute
 	// progressDelay is how long the record of a delivery waits to share another
 	// write. A longer one saves writes, and repeats more events after a crash.
 	progressDelay = 5 * time.Second
@@ -65,8 +68,10 @@ type Outbox struct {
 	memberCount int
 	isReplacing bool
 	// stagedVersion is the unreported version of the latest write that WriteProgress has caused.
-	stagedVersion            uint64
-	retryDelay               time.Duration
+	stagedVersion uint64
+	retryDelay    time.Duration
+	// failureTime is that of the first retryable failure since the receiver last accepted or refused an event, or 0.
+	failureTime              eventloop.RunningTime
 	postTimer, progressTimer *eventloop.Timer
 }
 
@@ -180,31 +185,40 @@ func (o *Outbox) postOldest() {
 			return
 		}
 	}
-	isLastAttempt := o.getOldestAge() >= eventRetryPeriod
+	startTime := o.config.GetRunningTime()
 	o.config.PostEvent(o.queue[0].buildEvent(), func(isRetryable bool, err error) {
 		if o.writer != nil {
-			o.handleResult(isRetryable && !isLastAttempt, err)
+			o.handleResult(startTime, isRetryable, err)
 		}
 	})
 }
 
-func (o *Outbox) handleResult(isRetried bool, err error) {
+// handleResult takes that of the attempt from startTime.
+func (o *Outbox) handleResult(startTime eventloop.RunningTime, isRetryable bool, err error) {
+	// outage is how long every attempt has failed.
+	var outage time.Duration
+	if err != nil && isRetryable {
+		o.failureTime = cmp.Or(o.failureTime, startTime)
+		outage = startTime.Sub(o.failureTime)
+	} else {
+		o.failureTime = 0
+	}
 	var requestedDelay time.Duration
 	if request, hasRequest := errors.AsType[*RetryAfterError](err); hasRequest {
-		requestedDelay = min(max(request.Delay, 0), eventRetryPeriod)
+		requestedDelay = min(max(request.Delay, 0), maxRequestedDelay)
 	}
 	switch {
 	case err == nil:
 		o.config.Counters.Delivered++
 		o.retryDelay = firstRetryDelay
 		o.removeOldest()
-	case isRetried:
+	case isRetryable && min(outage, startTime.Sub(o.queue[0].queueTime)) < eventRetryPeriod:
 		o.postTimer.SetAfter(max(o.retryDelay, requestedDelay))
 		o.retryDelay = min(2*o.retryDelay, maxRetryDelay)
 		return
 	default:
 		o.dropOldest(err)
-		for !o.IsEmpty() && o.getOldestAge() > maxEventWait {
+		for !o.IsEmpty() && min(outage, o.getOldestAge()) > maxEventWait {
 			o.dropOldest(err)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -18,10 +19,11 @@ import (
 // testOwner is the owner of one room, whose receiver answers with failure.
 type testOwner struct {
 	outbox.Outbox
-	writer   *roster.Writer
-	attempts []outbox.Event
-	counters outbox.Counters
-	failure  error
+	writer          *roster.Writer
+	attempts        []outbox.Event
+	counters        outbox.Counters
+	failure         error
+	attemptDuration time.Duration
 }
 
 func newStore() memstore.Client {
@@ -43,7 +45,7 @@ func claimRoom(target memstore.Client, failure error) *testOwner {
 		GetCall:        func(*roster.Record) *calls.Call { return nil },
 		PostEvent: func(event outbox.Event, done func(bool, error)) {
 			o.attempts = append(o.attempts, event)
-			done(true, o.failure)
+			loop.RunAfter(o.attemptDuration, func() { done(true, o.failure) })
 		},
 	}, o.writer)
 	return o
@@ -94,12 +96,30 @@ func TestEventsAreDroppedOnlyAfterTheRetryPeriod(t *testing.T) {
 	target := newStore()
 	owner := claimRoom(target, errors.New("status 503"))
 	owner.stageJoin()
-	target.Loop.RunFor(5 * time.Minute)
+	target.Loop.RunFor(time.Hour)
 	if owner.counters.Dropped != 0 {
-		t.Errorf("within 5 minutes: expected no dropped event, actual %d", owner.counters.Dropped)
+		t.Errorf("within an hour: expected no dropped event, actual %d", owner.counters.Dropped)
 	}
 	target.Loop.RunFor(time.Minute)
 	if owner.counters.Dropped != 2 {
-		t.Errorf("after 6 minutes: expected 2 dropped events, actual %d", owner.counters.Dropped)
+		t.Errorf("after 61 minutes: expected 2 dropped events, actual %d", owner.counters.Dropped)
+	}
+}
+
+func TestEventBehindABacklogIsRetried(t *testing.T) {
+	target := newStore()
+	owner := claimRoom(target, nil)
+	// The receiver takes 2 minutes for each of 101 events, and fails twice for the last two.
+	owner.attemptDuration = 2 * time.Minute
+	for index := range 100 {
+		owner.writer.StageJoin(roster.Record{Member: protocol.Member{Identity: strconv.Itoa(index)}, RequestID: "join"})
+	}
+	target.Loop.RunFor(199 * time.Minute)
+	owner.failure = errors.New("status 503")
+	target.Loop.RunFor(4 * time.Minute)
+	owner.failure = nil
+	target.Loop.RunFor(10 * time.Minute)
+	if expected := (outbox.Counters{Delivered: 101}); owner.counters != expected || len(owner.attempts) != 103 {
+		t.Errorf("expected %+v after 103 attempts, actual %+v after %d", expected, owner.counters, len(owner.attempts))
 	}
 }
