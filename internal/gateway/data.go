@@ -17,6 +17,8 @@ const (
 	drainTimeout = 5 * time.Second
 	// maxQueuedDataBytes bounds a queue that successive owners have filled, each with a window of its own.
 	maxQueuedDataBytes = 8 << 20
+	// maxFinalDataBytes may precede a client's own leave. They take under 2 s on a link of 300 kbps.
+	maxFinalDataBytes = 64 << 10
 	// A receipt is sent when a window has been used by 1/receiptsPerWindow.
 	receiptsPerWindow = 4
 )
@@ -135,6 +137,16 @@ func (c *Connection) sendDataPart() {
 	c.socket.Send(part.text)
 	queue.queuedBytes -= part.payloadBytes
 	queue.unreportedBytes += part.payloadBytes
+}
+
+// endData replaces the data messages that would delay the client's own leave by a gap.
+func (c *Connection) endData(hasUnsentData bool) {
+	if c.data.queuedBytes > maxFinalDataBytes {
+		c.data.parts, c.data.queuedBytes, hasUnsentData = nil, 0, true
+	}
+	if c.flushData(); hasUnsentData {
+		c.socket.Send(protocol.ServerMessage{DataGap: &protocol.DataGap{Index: c.state.Cursor.DataIndex}}.Encode())
+	}
 }
 
 func (c *Connection) hasStoppedReading() bool {

@@ -87,7 +87,10 @@ func TestDataIsPacedByItsEncodedSize(t *testing.T) {
 	for range 100 {
 		f.sendTexts(strings.Repeat("\x01", 2000))
 	}
-	f.loop.RunFor(2 * time.Second)
+	for range 200 {
+		f.receive(newEcho(uint32(len(getSent(f, getData)))))
+		f.loop.RunFor(10 * time.Millisecond)
+	}
 	unitCount := 0
 	for _, message := range f.getConnection().sent {
 		unitCount += 1 + len(message.Encode())/2048
@@ -223,4 +226,22 @@ func TestReplayedServerMessageIsDeliveredOnce(t *testing.T) {
 		actual = append(actual, event.Data.Index)
 	}
 	expectEqual(t, "delivered indexes", "[8 9 10 5 2]", fmt.Sprint(actual))
+}
+
+func TestServerMessageUnderASecondIndexIsDeliveredOnce(t *testing.T) {
+	f := newJoinedFixture(t)
+	f.receive(protocol.ServerMessage{Data: &protocol.Data{Sequence: 1, Index: 8, RequestID: "first"}})
+	f.receive(protocol.ServerMessage{Joined: &protocol.Joined{MemberID: ownID, Generation: "second", IsReset: true}})
+	f.receive(protocol.ServerMessage{Data: &protocol.Data{Sequence: 1, Index: 20, RequestID: "first"}})
+	f.receive(protocol.ServerMessage{Data: &protocol.Data{Sequence: 2, Index: 21, RequestID: "second"}})
+	expectEqual(t, "deliveries", 2, len(getEvents[DataReceived](f)))
+}
+
+func TestBacklogWaitsForEchoesSoThatOtherRequestsPassIt(t *testing.T) {
+	f := newJoinedFixture(t)
+	text := strings.Repeat("x", 15_000)
+	f.sendTexts(text, text, text, text)
+	expectEqual(t, "transmissions without an echo", 2, len(getSent(f, getData)))
+	f.receive(newEcho(1))
+	expectEqual(t, "transmissions after one", 3, len(getSent(f, getData)))
 }

@@ -159,3 +159,42 @@ test('a replayed message of the server API is delivered once', (context) => {
   receiveMessages(2);
   assert.deepEqual(dataIndexes, [8, 9, 10, 5, 2]);
 });
+
+test('a message of the server API under a second index is delivered once', (context) => {
+  const { sockets, dataIndexes } = startJoin(context);
+  sockets[0].receive(JOINED);
+  sockets[0].receive({ data: { sequence: 1, index: 8, text: 'a', requestId: 'first' } });
+  sockets[0].receive({ dataGap: { index: 4 } });
+  sockets[0].receive({ data: { sequence: 1, index: 20, text: 'a', requestId: 'first' } });
+  sockets[0].receive({ data: { sequence: 2, index: 21, text: 'b', requestId: 'second' } });
+  assert.deepEqual(dataIndexes, [8, 21]);
+});
+
+const JOINED_AS_SENDER = { joined: { ...JOINED.joined, rights: { data: true } } };
+
+/** @param {FakeSocket} socket */
+const listSentData = (socket) => socket.sent.flatMap(({ data }) => data ?? []);
+
+test('a backlog waits for echoes, so that other requests pass it', (context) => {
+  const { membership, sockets } = startJoin(context);
+  sockets[0].receive(JOINED_AS_SENDER);
+  for (let count = 0; count < 4; count++) void membership.data.sendData({ text: 'x'.repeat(15_000) });
+  assert.equal(listSentData(sockets[0]).length, 2);
+  sockets[0].receive({ data: { from: 1, sequence: 1, index: 5, text: '' } });
+  assert.equal(listSentData(sockets[0]).length, 3);
+});
+
+test('after a demotion, a stored message resolves and only the others are forbidden', async (context) => {
+  const { membership, sockets } = startJoin(context);
+  sockets[0].receive(JOINED_AS_SENDER);
+  const outcomes = ['stored', 'x'.repeat(30_000), 'never sent'].map((text) =>
+    membership.data.sendData({ text }).then(
+      () => 'resolved',
+      ({ code }) => code,
+    ),
+  );
+  sockets[0].receive({ joined: { ...JOINED.joined, rights: {} } });
+  assert.deepEqual(listSentData(sockets[0]).slice(2), [{ sequence: 2, text: '', query: true }]);
+  sockets[0].receive({ dataRefusal: { sequence: 2, error: { code: 'forbidden', message: 'no right' } } });
+  assert.deepEqual(await Promise.all(outcomes), ['resolved', 'forbidden', 'forbidden']);
+});

@@ -12,6 +12,13 @@ import {
 /** Data takes 30 of the gateway's 50 rate units a second, and half of its burst. Other messages need the rest. */
 const UNIT_INTERVAL_MS = 1000 / 30;
 const BURST_UNITS = 100;
+/**
+ * A message waits while this much text has no echo. Every other request queues behind that on a slow uplink.
+ * A larger window keeps the rate of a backlog over a longer round trip.
+ */
+const WINDOW_BYTES = 24 << 10;
+/** This exceeds the messages that the server API can send during the servers' retention. */
+const MAX_SERVER_REQUEST_COUNT = 4096;
 
 /** @param {string} text */
 export const countBytes = (text) => new TextEncoder().encode(text).length;
@@ -82,7 +89,7 @@ export class DataExchange {
   #refillTime = 0;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #pacingTimer;
-  /** @type {Map<number, {data: Data, cost: number, resolve: () => void, reject: (error: Error) => void}>} */
+  /** @type {Map<number, {data: Data, cost: number, byteCount: number, resolve: () => void, reject: (error: Error) => void}>} */
   #pendingBySequence = new Map();
   /** @type {Map<number, number>} */
   #lastSequenceBySender = new Map();
@@ -91,8 +98,14 @@ export class DataExchange {
    * A resume replays what has arrived on the earlier connection since it was sent.
    */
   #lastServerIndex = 0;
+  /**
+   * The request IDs of the latest such messages, one of which can get a second index after that loss.
+   * @type {Set<string>}
+   */
+  #serverRequestIds = new Set();
   /** @type {string | undefined} */
   #resetGeneration;
+  #hasRight = true;
 
   /** @param {SendMessage} send */
   constructor(send) {
@@ -113,6 +126,7 @@ export class DataExchange {
       this.#pendingBySequence.set(data.sequence, {
         data,
         cost,
+        byteCount: countBytes(data.text),
         resolve,
         reject,
       });
@@ -138,8 +152,33 @@ export class DataExchange {
     return this.#pendingBySequence.size;
   }
 
+  /**
+   * Without the right, only the messages that have reached no server fail at once.
+   * @param {boolean} hasRight Whether the member may send.
+   * @param {boolean} isFirstJoined Nothing is transmitted before it.
+   */
+  setRight(hasRight, isFirstJoined) {
+    this.#hasRight = hasRight;
+    if (hasRight) return;
+    if (isFirstJoined) this.#maxSentSequence = 0;
+    for (const [sequence, { reject }] of this.#pendingBySequence) {
+      if (sequence <= this.#maxSentSequence) continue;
+      reject(new SteadycallError('forbidden', 'the member does not have the data right'));
+      this.#pendingBySequence.delete(sequence);
+    }
+    // The server accepts no gap after a message that is still pending.
+    this.#nextSequence = this.#maxSentSequence + 1;
+  }
+
+  /** Asks which of the transmitted messages the server had accepted before the member lost the data right. */
+  queryPending() {
+    if (!this.#hasRight && this.pendingCount > 0)
+      this.#send({ data: { sequence: this.#maxSentSequence, text: '', query: true } });
+  }
+
   resendPending() {
     this.#lastSentSequence = 0;
+    this.queryPending();
     this.#sendQueued();
   }
 
@@ -147,7 +186,10 @@ export class DataExchange {
   #sendQueued() {
     clearTimeout(this.#pacingTimer);
     const [firstPending] = this.#pendingBySequence.keys();
-    for (const { data, cost } of this.#pendingBySequence.values()) {
+    let unacknowledgedBytes = 0;
+    for (const { data, cost, byteCount } of this.#pendingBySequence.values()) {
+      if (!this.#hasRight || unacknowledgedBytes >= WINDOW_BYTES) return;
+      unacknowledgedBytes += byteCount;
       if (data.sequence <= this.#lastSentSequence) continue;
       const now = performance.now();
       const delayMs = this.#refillTime - now - BURST_UNITS * UNIT_INTERVAL_MS;
@@ -170,6 +212,12 @@ export class DataExchange {
    * @param {DataRefusal} refusal
    */
   handleRefusal({ sequence, error }) {
+    if (error.code === 'forbidden') {
+      // This answers a query.
+      this.handleEcho({ sequence: sequence - 1, text: '' });
+      this.rejectPending(new SteadycallError(error.code, error.message));
+      return this.handleProgress();
+    }
     const pending = this.#pendingBySequence.get(sequence);
     if (!pending || sequence !== this.#refusableSequence) return;
     this.#pendingBySequence.delete(sequence);
@@ -192,6 +240,7 @@ export class DataExchange {
       this.#pendingBySequence.delete(sequence);
       this.handleProgress();
     }
+    this.#sendQueued();
     return textLength;
   }
 
@@ -200,12 +249,17 @@ export class DataExchange {
    * @param {number} senderId It is 0 for the server API.
    * @param {number} sequence
    * @param {number} [index]
+   * @param {string} [requestId]
    */
-  acceptDelivery(senderId, sequence, index = 0) {
+  acceptDelivery(senderId, sequence, index = 0, requestId = '') {
     if (senderId === 0) {
-      const isFirst = index > this.#lastServerIndex;
-      if (isFirst) this.#lastServerIndex = index;
-      return isFirst;
+      const requestIds = this.#serverRequestIds;
+      if (index <= this.#lastServerIndex || requestIds.has(requestId)) return false;
+      this.#lastServerIndex = index;
+      if (requestId) requestIds.add(requestId);
+      const [oldestId] = requestIds;
+      if (requestIds.size > MAX_SERVER_REQUEST_COUNT) requestIds.delete(oldestId);
+      return true;
     }
     if (sequence <= (this.#lastSequenceBySender.get(senderId) ?? 0)) return false;
     this.#lastSequenceBySender.set(senderId, sequence);

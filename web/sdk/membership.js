@@ -165,6 +165,7 @@ export class Membership {
     if (audience) this.#handler.handleAudience?.(audience);
     if (message.commandResult) this.commands.handleResult(message.commandResult);
     if (joined?.confirmation) {
+      this.data.queryPending();
       this.#sendApplied(true);
       return this.#reportStatus();
     }
@@ -183,6 +184,7 @@ export class Membership {
       this.data.handleGap(dataGap.index ?? 0);
     }
     if (dataRefusal) this.data.handleRefusal(dataRefusal);
+    if (dataRefusal && this.#isLeaving) this.requestLeave();
     if (ack?.updateSequence) this.#announcer.handleAck(ack.updateSequence, ack.rosterVersion);
     if (ack) this.#applyMutes();
     if ((roster || ack) && this.#unappliedVersion > 0) this.#sendApplied(false);
@@ -209,10 +211,9 @@ export class Membership {
   #handleJoined(joined) {
     // A repeated Joined can carry a roster that is older than the delivered changes.
     const members = joined.reset || joined.rosterVersion > this.#roster.version ? joined.members : undefined;
+    this.data.setRight(Boolean(joined.rights?.data), !this.memberId);
     this.memberId = joined.memberId;
     this.#unappliedVersion = joined.rosterVersion;
-    if (this.data.pendingCount > 0 && !joined.rights.data)
-      this.data.rejectPending(new SteadycallError('forbidden', 'the token lacks the right to send data'));
     if (members) this.#roster.version = joined.rosterVersion;
     if (!this.#isLeaving) this.#handler.handleJoined({ ...joined, members });
     if (members) this.#committedPublishing = members.find(({ id }) => id === this.memberId)?.publishing;
@@ -267,7 +268,7 @@ export class Membership {
     this.#dataIndex = data.index ?? this.#dataIndex;
     if (data.from === this.memberId) return this.#handleEcho(data);
     this.signalling.recordDataProgress(data.text?.length ?? 0);
-    if (data.reliable === false || this.data.acceptDelivery(data.from ?? 0, data.sequence, data.index))
+    if (data.reliable === false || this.data.acceptDelivery(data.from ?? 0, data.sequence, data.index, data.requestId))
       this.#handler.handleData(data);
   }
 

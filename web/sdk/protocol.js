@@ -78,7 +78,7 @@ export const BEACON_STREAM_ID = 'beacon';
 /**
  * @typedef {{from?: number, fromIdentity?: string, fromName?: string, index?: number, sequence: number,
  *   firstPending?: number, acceptsRefusal?: boolean, to?: number[], topic?: string, text: string,
- *   reliable?: boolean}} Data
+ *   reliable?: boolean, query?: boolean, requestId?: string}} Data
  */
 /** @typedef {{sequence: number, error: ServerError}} DataRefusal */
 

@@ -62,3 +62,15 @@ func TestDataBurstDelaysDistantHeartbeatsByOneRoundTripAtMost(t *testing.T) {
 		c.WaitUntil(6*time.Second, "every message has arrived", func() bool { return len(receiver.Data) == messageCount*len(senders) })
 	}
 }
+
+func TestUnreliableMessagesWaitForTheRamp(t *testing.T) {
+	t.Parallel()
+	const messageCount = 8
+	c, _ := startDistantCluster(t, 3, [3]int{100, 100, 100})
+	sender, receiver := c.NewClient(room).Start(), c.NewClient(room).Start()
+	c.WaitUntilProtected(10*time.Second, room, 2)
+	for range messageCount {
+		sender.SendUnreliableData(strings.Repeat("x", 3000))
+	}
+	waitForDataCount(c, time.Second, messageCount, receiver)
+}

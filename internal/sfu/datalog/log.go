@@ -138,6 +138,11 @@ func (l *Log) HasEchoAfter(sender protocol.MemberID, sequence uint32, index uint
 	return sequence > mark.Sequence || mark.SentIndex > index
 }
 
+// HasMessageAfter reports whether a committed message of another sender for member follows index.
+func (l *Log) HasMessageAfter(member protocol.MemberID, index uint64) bool {
+	return l.committed.getLastReceivedIndex(member) > index
+}
+
 // Append accepts message, for the members up to lastMemberID. Its Sequence must exceed GetAcceptedSequence.
 func (l *Log) Append(message protocol.Data, lastMemberID protocol.MemberID) {
 	if accepted := l.GetAcceptedSequence(message.From); !l.IsLoaded() || message.Sequence <= accepted {

@@ -30,6 +30,8 @@ type linkData struct {
 	isResumeScheduled bool
 	// waiting holds the connections that may have a message to receive, in the order of their turns.
 	waiting []*Connection
+	// unreliable holds the deliveries that have been charged to the windows, and wait only for the ramp.
+	unreliable []*wire.Delivery
 }
 
 func (l *Link) isDataWindowOpen() bool {
@@ -67,6 +69,9 @@ func (c *Connection) queueForData() {
 
 // sendWaitingData serves the waiting connections in rounds of one step each.
 func (l *Link) sendWaitingData() {
+	for ; len(l.data.unreliable) > 0 && l.advanceRamp(); l.data.unreliable = l.data.unreliable[1:] {
+		l.sendDataDelivery(l.data.unreliable[0])
+	}
 	stepCount := 0
 	for len(l.data.waiting) > 0 && stepCount < maxStepsPerCall && l.isDataWindowOpen() && l.advanceRamp() {
 		count := min(len(l.data.waiting), maxStepsPerCall)
@@ -74,7 +79,8 @@ func (l *Link) sendWaitingData() {
 		l.data.waiting, stepCount = l.data.waiting[count:], stepCount+count
 		l.sendRound(round)
 	}
-	if len(l.data.waiting) == 0 || !l.isDataWindowOpen() || l.data.isResumeScheduled {
+	canSend := len(l.data.unreliable) > 0 || len(l.data.waiting) > 0 && l.isDataWindowOpen()
+	if !canSend || l.data.isResumeScheduled {
 		return
 	}
 	delay := time.Microsecond
@@ -143,17 +149,21 @@ func (l *Link) sendStep(step datalog.Step, recipients ...*Connection) {
 	for _, c := range recipients {
 		c.data.sentIndex = step.Index
 	}
-	l.sendDataDelivery(&wire.Delivery{Payload: message.Encode(), Cursor: wire.Cursor{DataIndex: step.Index}}, recipients)
+	l.sendDataDelivery(l.chargeDelivery(&wire.Delivery{Payload: message.Encode(), Cursor: wire.Cursor{DataIndex: step.Index}}, recipients))
 }
 
-// sendDataDelivery addresses delivery to recipients, which are in one room, and charges the windows.
-func (l *Link) sendDataDelivery(delivery *wire.Delivery, recipients []*Connection) {
+// chargeDelivery addresses delivery to recipients, which are in one room, and charges the windows.
+func (l *Link) chargeDelivery(delivery *wire.Delivery, recipients []*Connection) *wire.Delivery {
 	delivery.RoomDataBytes = recipients[0].client.GetRelayedBytes()
 	for _, c := range recipients {
 		delivery.AttachmentIDs = append(delivery.AttachmentIDs, c.Request.AttachmentID)
 		c.data.unconfirmedBytes += len(delivery.Payload)
 	}
 	l.data.unconfirmedCost += delivery.GetCost()
+	return delivery
+}
+
+func (l *Link) sendDataDelivery(delivery *wire.Delivery) {
 	l.data.ramp.CountBytes(len(delivery.Payload))
 	l.sendEnvelope(&wire.Envelope{Delivery: delivery})
 }
@@ -197,6 +207,18 @@ func (c *Connection) SendDataThrough(lastIndex uint64) {
 	}
 }
 
+// EndData precedes a leave that the client has not requested. It gets its remaining messages, or a gap.
+func (c *Connection) EndData() {
+	if c.data.log == nil {
+		return
+	}
+	c.SendDataThrough(c.data.log.GetCommittedIndex())
+	hasUnsentData := c.data.log.HasMessageAfter(c.record.ID, max(c.data.sentIndex, c.record.Admission.DataIndex))
+	if c.data.log = nil; hasUnsentData || c.data.unconfirmedBytes > 0 {
+		c.SendDelivery(&wire.Delivery{EndsData: true, HasUnsentData: hasUnsentData})
+	}
+}
+
 // SendCommittedData sends the committed messages that recipients have missed, now or when the windows allow.
 func SendCommittedData(recipients ...*Connection) {
 	var links []*Link
@@ -227,8 +249,10 @@ func SendUnreliable(recipients []*Connection, message *protocol.Data) {
 	}
 	payload := protocol.ServerMessage{Data: message}.Encode()
 	for _, link := range links {
-		if link.data.unconfirmedCost < wire.LinkDataWindow/2 && link.advanceRamp() {
-			link.sendDataDelivery(&wire.Delivery{Payload: payload, IsUnreliable: true}, groups[link])
+		if link.data.unconfirmedCost < wire.LinkDataWindow/2 {
+			delivery := link.chargeDelivery(&wire.Delivery{Payload: payload, IsUnreliable: true}, groups[link])
+			link.data.unreliable = append(link.data.unreliable, delivery)
+			link.sendWaitingData()
 		}
 	}
 }

@@ -199,7 +199,7 @@ func (l *Link) Break() {
 	if !l.isBroken {
 		l.hasExited = l.GetSilence() < timeout/2
 	}
-	l.isBroken, l.data.waiting = true, nil
+	l.isBroken, l.data.waiting, l.data.unreliable = true, nil, nil
 	for _, connection := range slices.Backward(l.connections.ListValues()) {
 		connection.Close()
 	}

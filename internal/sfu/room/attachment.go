@@ -32,6 +32,8 @@ type attachment struct {
 	awaitsReplay bool
 	// isCancelled means that the client has sent Leave before its join was answered.
 	hasStagedJoin, isCancelled bool
+	// hasDataQuery means that the answer to one waits for a commit.
+	hasDataQuery bool
 	// dataStartIndex is the position in the data log at which the client attached.
 	dataStartIndex uint64
 }

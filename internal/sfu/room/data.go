@@ -69,6 +69,10 @@ func (m *Member) getAcceptedSequence() uint32 {
 
 func (m *Member) handleData(message protocol.Data) {
 	r, data, record := m.room, &m.room.data, &m.state.Record
+	if message.IsQuery {
+		m.answerDataQuery()
+		return
+	}
 	if !record.Rights.CanSendData {
 		m.sendForbidden("the member does not have the data right")
 		return
@@ -92,6 +96,29 @@ func (m *Member) handleData(message protocol.Data) {
 			}
 		})
 	}
+}
+
+// answerDataQuery tells a sender without the data right which of its messages are stored. The query has followed every
+// transmission on its connection, and only a confirmed connection excludes that another owner has accepted more.
+func (m *Member) answerDataQuery() {
+	a := m.attachment
+	if a.hasDataQuery || !a.isConfirmed {
+		return
+	}
+	a.hasDataQuery = true
+	m.runAfterOwnData(func() {
+		switch a.hasDataQuery = false; {
+		case a.IsClosed() || m.state.Record.Rights.CanSendData:
+		case m.room.data.log.HasPendingMessage(m.state.Record.ID):
+			// The right has returned for a moment.
+			m.answerDataQuery()
+		default:
+			a.Send(protocol.ServerMessage{DataRefusal: &protocol.DataRefusal{
+				Sequence: m.room.data.log.GetAcceptedSequence(m.state.Record.ID) + 1,
+				Error:    protocol.Error{Code: protocol.ErrorForbidden, Message: "the member does not have the data right"},
+			}})
+		}
+	})
 }
 
 // acceptData appends the sender's next message to the log. The echo is its acknowledgement.
@@ -156,7 +183,7 @@ func (m *Member) closeForRetry(delay time.Duration, cause string) {
 	}
 }
 
-// runAfterOwnData calls callback once the leaving member's accepted messages have committed.
+// runAfterOwnData calls callback once the member's accepted messages have committed.
 func (m *Member) runAfterOwnData(callback func()) {
 	m.room.runAfterDataLoad(func() { m.runAfterAcceptedData(callback) })
 }

@@ -63,6 +63,17 @@ func (r *Room) sendCommittedData() {
 	gatewaylink.SendCommittedData(listConnections(r.members.ListValues())...)
 }
 
+// endDataOfRemovedMembers precedes the broadcast of changes, since a client stops reading at its own leave.
+func (r *Room) endDataOfRemovedMembers(changes []roster.Change) {
+	for index := range changes {
+		if change := &changes[index]; change.Kind == protocol.ChangeLeave && change.Reason != protocol.LeaveRequested {
+			if m := r.members.Get(change.Record.ID); m != nil && m.attachment != nil {
+				m.attachment.EndData()
+			}
+		}
+	}
+}
+
 // sendChangesAfterData sends changes, and puts each member's messages before its leave.
 // The roster never waits for a window, so a client that is far behind gets the leave first.
 func (a *attachment) sendChangesAfterData(changes []roster.Change) {

@@ -111,6 +111,7 @@ func (r *Room) handleCommit(changes []roster.Change) {
 	r.SetMutes(r.writer.Committed.GetMutes())
 	r.outbox.AddChanges(changes)
 	if !r.isFollower() {
+		r.endDataOfRemovedMembers(changes)
 		r.broadcastChanges(changes)
 	}
 	for index := range changes {

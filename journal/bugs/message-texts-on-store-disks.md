@@ -1,0 +1,11 @@
+# Message texts stayed readable on the store's disks
+
+**Found by** an independent tester (a model).
+
+**How it showed.** `grep` found a private message in the write-ahead log of all three members after 20 minutes. The documents promised 2.
+
+**Cause.** Only the keys were deleted. etcd keeps its log files by size, not by age.
+
+**Fix.** Entries are [encrypted](../message-encryption.md).
+
+**Test.** `TestNoTransactionHasTheTextOfAMessage`.
