@@ -238,7 +238,7 @@ func (o *Outbox) removeOldest() {
 	o.queue[0] = queuedEvent{}
 	o.queue = o.queue[1:]
 	o.writer.SetUnreportedVersion(o.getUnreportedVersion())
-	o.progressTimer.SetAfter(progressDelay)
+	o.progressTimer.SetNoLaterThan(o.config.Loop.Now().Add(progressDelay))
 }
 
 func (o *Outbox) getUnreportedVersion() uint64 {

@@ -123,3 +123,19 @@ func TestEventBehindABacklogIsRetried(t *testing.T) {
 		t.Errorf("expected %+v after 103 attempts, actual %+v after %d", expected, owner.counters, len(owner.attempts))
 	}
 }
+
+func TestProgressIsStoredWhileABacklogIsDelivered(t *testing.T) {
+	target := newStore()
+	first := claimRoom(target, nil)
+	first.attemptDuration = time.Second
+	for index := range 100 {
+		first.writer.StageJoin(roster.Record{Member: protocol.Member{Identity: strconv.Itoa(index)}, RequestID: "join"})
+	}
+	target.Loop.RunFor(time.Minute)
+	first.Close()
+	second := claimRoom(target, nil)
+	target.Loop.RunFor(time.Second)
+	if repeatCount := len(first.attempts) + len(second.attempts) - 101; repeatCount < 0 || repeatCount > 7 {
+		t.Errorf("the next owner repeats %d events, expected those of at most 5 s and the one in flight", repeatCount)
+	}
+}
