@@ -146,7 +146,7 @@ func newNotFound(format string, arguments ...any) *protocol.Error {
 // callForRoom sends request to the room's owner, with the WallTime and RosterVersion that make it idempotent.
 // It reads only the header, so that its cost does not grow with the room.
 func (g *Gateway) callForRoom(request wire.AdminRequest, done func(wire.AdminReply), preconditions ...Precondition) {
-	request.WallTime = g.loop.GetWallTime()
+	request.WallTime, request.HasIdempotencyKey = g.loop.GetWallTime(), g.idempotencyKey != ""
 	g.readHeader(request.Room, func(header roster.Header, err *protocol.Error) {
 		for _, check := range preconditions {
 			err = cmp.Or(err, check())
@@ -166,8 +166,8 @@ func (g *Gateway) callForRoom(request wire.AdminRequest, done func(wire.AdminRep
 		case (request.Action == wire.AdminRemove || request.RevokesTokens) && header.IsStored():
 			// The identity may have left between a failed attempt and this one, and that leave revoked no token.
 			g.callOwner(request, done)
-		case request.Command.SenderID != 0 && header.IsStored():
-			// Only the log tells whether an earlier copy of the command has taken effect.
+		case (request.Command.SenderID != 0 || request.HasIdempotencyKey) && header.IsStored():
+			// Only the log tells whether an earlier copy of the request has taken effect.
 			g.callOwner(request, done)
 		case isRestriction && identity != "" && (hasOwner || header.Exposure.HasLeaveOf(identity)):
 			g.callOwner(request, done).setPending([]string{identity})

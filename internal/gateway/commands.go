@@ -117,8 +117,7 @@ func (g *Gateway) SendData(room, identity, topic, text string, done func(*protoc
 		done(refusal)
 		return
 	}
-	request := wire.AdminRequest{Action: wire.AdminSendData, Room: room, Identity: identity, Data: data, HasIdempotencyKey: g.idempotencyKey != ""}
-	g.callForRoom(request, keepError(done), preconditions...)
+	g.callForRoom(wire.AdminRequest{Action: wire.AdminSendData, Room: room, Identity: identity, Data: data}, keepError(done), preconditions...)
 }
 
 // signInvitation returns the access token of reply, for a new identity.

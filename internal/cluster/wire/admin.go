@@ -75,7 +75,7 @@ type AdminRequest struct {
 	// Data has the Topic, Text and RequestID of AdminSendData. An earlier delivery's message follows DataIndex in the log.
 	Data      protocol.Data
 	DataIndex uint64
-	// HasIdempotencyKey means that an earlier request can have had the RequestID of Data, and so can precede DataIndex.
+	// HasIdempotencyKey means that an earlier copy can precede RosterVersion and DataIndex.
 	HasIdempotencyKey bool
 }
 

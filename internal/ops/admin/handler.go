@@ -116,15 +116,16 @@ func (o operation) run(ctx context.Context, request *http.Request, core *gateway
 		return refusal
 	}
 	// The handler of a POST outlasts its client, in order to log the outcome.
+	idempotencyKey := request.Header.Get("Idempotency-Key")
 	if o.method != http.MethodPost {
-		ctx = request.Context()
+		ctx, idempotencyKey = request.Context(), ""
 	}
 	result, err := role.CallLoop(ctx, runner, func(done func(outcome)) {
 		if err := checkClient(); err != nil {
 			done(outcome{err: err})
 			return
 		}
-		core.RunWithIdempotencyKey(request.Header.Get("Idempotency-Key"), func() {
+		core.RunWithIdempotencyKey(idempotencyKey, func() {
 			o.start(core, values, checkClient, func(body any, err *protocol.Error) { done(outcome{body, err}) })
 		})
 	})

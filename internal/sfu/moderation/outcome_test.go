@@ -1,6 +1,7 @@
 package moderation_test
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -131,28 +132,36 @@ func TestLeaveNamesOnlyItsMembersOwnEnd(t *testing.T) {
 	}
 }
 
+// startCallback starts a request of the server API.
+type startCallback = func(g *gateway.Gateway, done func(*protocol.Error))
+
+// checkCallWithKey runs a request with an idempotency key, and expects it to succeed if expected is empty.
+func (m *meeting) checkCallWithKey(gatewayIndex int, key string, start startCallback, expected protocol.ErrorCode) {
+	m.t.Helper()
+	var answer *protocol.Error
+	process := m.Gateways[gatewayIndex]
+	process.Run(func() {
+		process.Gateway.RunWithIdempotencyKey(key, func() {
+			start(process.Gateway, func(err *protocol.Error) { answer = cmp.Or(err, &protocol.Error{}) })
+		})
+	})
+	m.WaitUntil(15*time.Second, "the request has an answer", func() bool { return answer != nil })
+	checkEqual(m.t, "the code of the request with the key "+key, expected, answer.Code)
+	m.Loop.RunFor(time.Second)
+}
+
 func TestRequestWithAnIdempotencyKeyTakesEffectOnce(t *testing.T) {
 	t.Parallel()
 	m := startMeeting(t, 0, 1)
-	callWithKey := func(gatewayIndex int, key string, start func(*gateway.Gateway, func(*protocol.Error))) {
-		process, isDone := m.Gateways[gatewayIndex], false
-		process.Run(func() {
-			process.Gateway.RunWithIdempotencyKey(key, func() {
-				start(process.Gateway, func(err *protocol.Error) { isDone = true; checkEqual(t, "the error", nil, err) })
-			})
-		})
-		m.WaitUntil(15*time.Second, "the request has an answer", func() bool { return isDone })
-		m.Loop.RunFor(time.Second)
-	}
 	sendData := func(g *gateway.Gateway, done func(*protocol.Error)) { g.SendData(room, "", "", "hello", done) }
-	callWithKey(0, "first", sendData)
+	m.checkCallWithKey(0, "first", sendData, "")
 	m.killOwner()
-	callWithKey(1, "first", sendData)
-	callWithKey(1, "second", sendData)
+	m.checkCallWithKey(1, "first", sendData, "")
+	m.checkCallWithKey(1, "second", sendData, "")
 	checkEqual(t, "the number of deliveries", 2, countTexts(m.host, "hello"))
 
 	identity := m.guests[0].Claims.Identity
-	for _, start := range []func(*gateway.Gateway, func(*protocol.Error)){
+	for _, start := range []startCallback{
 		func(g *gateway.Gateway, done func(*protocol.Error)) {
 			g.RemoveMember(room, identity, controltest.MapPending(done))
 		},
@@ -160,9 +169,28 @@ func TestRequestWithAnIdempotencyKeyTakesEffectOnce(t *testing.T) {
 			g.EndRoomAndRevoke(room, controltest.MapPending(done))
 		},
 	} {
-		callWithKey(0, "third", start)
+		m.checkCallWithKey(0, "third", start, "")
 		guest := m.joinAs(identity)
-		callWithKey(1, "third", start)
+		m.checkCallWithKey(1, "third", start, "")
 		checkEqual(t, "the leave of a later member", false, guest.HasLeft)
+	}
+}
+
+func TestRepetitionWithAKeyGetsTheFirstResultInAnEmptiedRoom(t *testing.T) {
+	t.Parallel()
+	m := startMeeting(t, 0, 0)
+	starts := []startCallback{
+		func(g *gateway.Gateway, done func(*protocol.Error)) { g.SendData(room, "", "", "hello", done) },
+		func(g *gateway.Gateway, done func(*protocol.Error)) {
+			g.RunCommand(room, command{Action: protocol.ActionLock}, controltest.MapPending(done))
+		},
+	}
+	for _, start := range starts {
+		m.checkCallWithKey(0, "first", start, "")
+	}
+	m.leaveRoom(m.host)
+	for _, start := range starts {
+		m.checkCallWithKey(1, "first", start, "")
+		m.checkCallWithKey(1, "second", start, protocol.ErrorNotFound)
 	}
 }

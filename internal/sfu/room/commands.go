@@ -90,6 +90,8 @@ func (r *Room) chargeCommand(identity string, units int) *protocol.Error {
 func (r *Room) checkCommand(request *wire.AdminRequest) *protocol.Error {
 	command := &request.Command.Command
 	switch sender := r.writer.Staged.GetMember(request.Command.SenderID); {
+	case request.WasEmpty && !command.Action.GetSpec().IsRestriction:
+		return request.NewAbsenceError()
 	case request.Command.SenderID == 0:
 	case sender == nil || sender.RequestID != request.RequestID:
 		return &protocol.Error{Code: protocol.ErrorForbidden, Message: "the command's sender is no longer in the room"}

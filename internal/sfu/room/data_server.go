@@ -20,7 +20,7 @@ func (r *Room) sendServerData(request *wire.AdminRequest, reply func(wire.AdminR
 		// A key counts only while the log retains its message.
 		isAppended, _ = log.FindServerMessage(request.Data.RequestID, 0)
 	}
-	if !isKnown {
+	if !isKnown && !isAppended {
 		r.replyAfterCommit(wire.AdminReply{Error: protocol.NewUnavailableError(
 			"the room's data log has a gap since the request began; the message may have been delivered")}, reply)
 		return
@@ -41,6 +41,9 @@ func (r *Room) sendServerData(request *wire.AdminRequest, reply func(wire.AdminR
 
 func (r *Room) appendServerData(request *wire.AdminRequest) *protocol.Error {
 	log, message := r.data.log, request.Data
+	if request.WasEmpty {
+		return request.NewAbsenceError()
+	}
 	if request.Identity != "" {
 		recipient := r.writer.Committed.GetMember(r.writer.Committed.FindIdentity(request.Identity))
 		if recipient == nil {
