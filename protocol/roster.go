@@ -66,7 +66,7 @@ type Member struct {
 	// IsHost and MissingRights are the member's difference from GetDefaultRights, so that they cost most entries nothing.
 	IsHost        bool   `json:"host,omitempty"`
 	MissingRights Rights `json:"missingRights,omitzero"`
-	// IsWaiting means that the member is in the waiting room. Its rights apply from its admission.
+	// IsWaiting means that the member is in the waiting room. Its rights apply from its admission. Among the clients, only hosts have the entry.
 	IsWaiting bool `json:"waiting,omitempty"`
 	// IsAudience means that no other client has the entry. The server API and webhooks do.
 	IsAudience bool `json:"audience,omitempty"`
@@ -145,7 +145,7 @@ type RosterChange struct {
 // it has applied, and sends Sync when it sees a gap.
 type RosterChanges struct {
 	Changes []RosterChange `json:"changes"`
-	// Range, unless it is zero, covers versions that Changes omits because they concern only the audience. A client that has
+	// Range, unless it is zero, covers versions that Changes omits because they concern only the audience or waiting guests. A client that has
 	// reached Range.After applies Changes despite their gaps, and is then at Range.Through.
 	Range VersionRange `json:"range,omitzero"`
 	// Room, unless it is zero, is the room's state at Range.Through, which an omitted change has set.

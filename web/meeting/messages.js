@@ -36,7 +36,7 @@ export const BLOCKED_SOURCE_MESSAGE = 'A host keeps this turned off';
  */
 export const TOKEN_ADVICE = {
   'invalid-token':
-    'A link stops working once you are removed. Check that the whole link was copied, or ask for a new one.',
+    'A link stops working once you or the host who invited you are removed. Check that the whole link was copied, or ask for a new one.',
   'token-expired': 'Ask for a new link.',
 };
 
@@ -48,6 +48,7 @@ export const RETRY_ADVICE = {
   unavailable: 'It may be busy or recovering. Try again in a moment.',
   unreachable: 'Check your connection, and try again.',
   'no-capacity': '',
+  forbidden: 'It admits one guest. Leave the meeting on your other device or tab, or ask for a new link.',
 };
 
 /** @type {Record<string, string | undefined>} */
@@ -58,6 +59,7 @@ export const END_MESSAGES = {
   removed: 'You were removed from the meeting',
   'room-ended': 'The meeting has ended',
   'room-locked': 'This meeting is locked',
+  forbidden: 'Someone is using this invitation',
   'roster-lost': 'The server has lost its record of this call',
   'invalid-token': 'This meeting link is not valid',
   'token-expired': 'This meeting link has expired',

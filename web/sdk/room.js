@@ -147,7 +147,7 @@ export class Room extends RoomCommands {
   }
 
   /**
-   * The members in the waiting room by ID. They are not among `remoteParticipants`.
+   * The members in the waiting room by ID, for a host. They are not among `remoteParticipants`.
    * @returns {ReadonlyMap<number, RemoteParticipant>}
    */
   get waitingParticipants() {

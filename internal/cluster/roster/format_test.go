@@ -63,7 +63,7 @@ func TestDeferredMembersOutlastTheLog(t *testing.T) {
 			}
 		}
 		s.loop.RunFor(time.Second + time.Duration(s.random.IntN(4))*time.Minute)
-		if actual, expected := s.readRoster(t).Members, writer.Staged.ListMembers(); !slices.Equal(actual, expected) {
+		if actual, expected := s.readRoster(t).Members, writer.Staged.ListMembers(Viewer{}); !slices.Equal(actual, expected) {
 			t.Fatalf("step %d: the store has members %+v, expected %+v", step, actual, expected)
 		}
 	}

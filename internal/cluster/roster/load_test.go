@@ -81,7 +81,9 @@ func TestReadOfLongLogIsConsistentWhileItIsPruned(t *testing.T) {
 	s, writer := newLongLog(t)
 	s.loop.RunFor(Retention)
 	membersByVersion := map[uint64][]protocol.Member{}
-	writer.HandleCommit = func([]Change) { membersByVersion[writer.Committed.GetVersion()] = writer.Committed.ListMembers() }
+	writer.HandleCommit = func([]Change) {
+		membersByVersion[writer.Committed.GetVersion()] = writer.Committed.ListMembers(Viewer{})
+	}
 	stageChurn(writer, 3*LogPageSize)
 	readCount := 0
 	for range 20 {

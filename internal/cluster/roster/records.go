@@ -155,6 +155,12 @@ type Record struct {
 	// HasAudienceToken is the token's claim. VisibilityVersion is that of the latest update that has changed IsAudience, or 0.
 	HasAudienceToken  bool   `json:"audienceToken,omitempty"`
 	VisibilityVersion uint64 `json:"visibilityVersion,omitempty"`
+	// IsHostOnly is IsWaiting, except in a record that an earlier release has sent to every client.
+	// DisclosureVersion is that of the update that has cleared it, or 0.
+	IsHostOnly        bool   `json:"hostOnly,omitempty"`
+	DisclosureVersion uint64 `json:"disclosureVersion,omitempty"`
+	// SnapshotVersion is that of the latest change of the host right that has changed which entries the client receives, or 0.
+	SnapshotVersion uint64 `json:"snapshotVersion,omitempty"`
 }
 
 // Change is one entry of the log.

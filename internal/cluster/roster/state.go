@@ -65,11 +65,11 @@ func (s *State) GetMember(id protocol.MemberID) *Record { return s.members.Get(i
 // ListRecords returns the members in ID order.
 func (s *State) ListRecords() []*Record { return s.members.ListValues() }
 
-// ListMembers returns the members outside the audience, in ID order.
-func (s *State) ListMembers() []protocol.Member {
+// ListMembers returns the members that the client of viewer has, in ID order.
+func (s *State) ListMembers(viewer Viewer) []protocol.Member {
 	members := []protocol.Member{}
 	for record := range s.members.IterateValues() {
-		if !record.IsAudience {
+		if viewer.canSee(record) {
 			members = append(members, record.Member)
 		}
 	}

@@ -98,7 +98,7 @@ func TestEveryChangeCommitsOnceAndInOrder(t *testing.T) {
 		s.loop.RunFor(time.Minute)
 		committed := s.readRoster(t)
 		if committed.Version != writer.Staged.GetVersion() || !slices.Equal(committed.Changes, announced) ||
-			!slices.Equal(committed.Members, writer.Staged.ListMembers()) || writer.header.MemberCount != len(committed.Members) {
+			!slices.Equal(committed.Members, writer.Staged.ListMembers(Viewer{})) || writer.header.MemberCount != len(committed.Members) {
 			t.Fatalf("seed %d: the store has %+v, which differs from the %d announced changes", seed, committed, len(announced))
 		}
 	}

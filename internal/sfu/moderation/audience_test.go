@@ -13,7 +13,7 @@ import (
 
 func setAudienceToken(c *client) { c.Claims.IsAudience, c.Claims.Rights.CanPublish = true, false }
 
-// awaitViews waits until each of clients has the stored members outside the audience, its own entry and the counts.
+// awaitViews waits until each of clients has the stored members that it may see, its own entry and the counts.
 func (m *meeting) awaitViews(clients ...*client) {
 	m.t.Helper()
 	stored := m.ReadRoster(room)
@@ -31,7 +31,9 @@ func (m *meeting) awaitViews(clients ...*client) {
 			checkEqual(m.t, "the size of a waiting guest's roster", 1, len(c.Members))
 			continue
 		}
-		expected := slices.DeleteFunc(slices.Clone(stored.Members), func(member protocol.Member) bool { return member.ID != own.ID && member.IsAudience })
+		expected := slices.DeleteFunc(slices.Clone(stored.Members), func(member protocol.Member) bool {
+			return member.ID != own.ID && (member.IsAudience || member.IsWaiting && !own.IsHost)
+		})
 		m.WaitUntil(10*time.Second, fmt.Sprintf("%s has the members %+v and %+v", own.Identity, expected, counts), func() bool {
 			actual := slices.SortedFunc(slices.Values(c.Members), func(a, b protocol.Member) int { return cmp.Compare(a.ID, b.ID) })
 			return slices.Equal(actual, expected) &&

@@ -192,6 +192,9 @@ func (o Operation) stageRecord(record roster.Record, mutedSources protocol.Publi
 	if !previous.Rights.HasAny() && record.Rights.HasAny() {
 		record.Admission = roster.Admission{Version: version, DataIndex: o.GetDataIndex()}
 	}
+	if record.Rights.IsHost != previous.Rights.IsHost && o.Writer.Staged.HasWaitingGuests() {
+		record.SnapshotVersion = version
+	}
 	record.UpdateAudience(version)
 	o.Writer.StageUpdate(record.ApplyMute(mutedSources.Union(record.BlockedSources.Subtract(previous.BlockedSources)), version))
 }

@@ -60,7 +60,7 @@ func runSchedule(t *testing.T, seed uint64, hasFaults bool) (states []string) {
 				if member.IsWaiting {
 					return len(c.Members) == 1 && !c.Rights.HasAny()
 				}
-				return slices.Equal(c.Members, stored.Members) && c.RoomState == stored.RoomState && c.Rights == member.GetListedRights()
+				return slices.Equal(c.Members, c.ListVisible(stored.Members)) && c.RoomState == stored.RoomState && c.Rights == member.GetListedRights()
 			})
 		}
 	}

@@ -28,21 +28,50 @@ func concernsAudience(change roster.Change) bool {
 	return change.Record.IsAudience || change.ChangesVisibility()
 }
 
-// sendOwnViews sends changes to each member that sees them differently from the others.
+func concernsWaitingGuest(change roster.Change) bool { return change.ConcernsWaitingGuest() }
+
+// getCommittedRecord returns the member's record after the latest commit, which precedes that of its state during handleCommit.
+func (m *Member) getCommittedRecord() *roster.Record {
+	return cmp.Or(m.room.writer.Committed.GetMember(m.state.Record.ID), &m.state.Record)
+}
+
+func (m *Member) getViewer() roster.Viewer {
+	return roster.Viewer{ID: m.state.Record.ID, IsHost: m.getCommittedRecord().Rights.IsHost}
+}
+
+// sendHostView sends changes to the hosts among members that have had no view of their own.
+func (r *Room) sendHostView(changes []roster.Change, members []*Member) {
+	var hosts []*Member
+	for _, m := range members {
+		if m.privateVersion != r.rosterVersion && m.getViewer().IsHost {
+			m.privateVersion = r.rosterVersion
+			hosts = append(hosts, m)
+		}
+	}
+	r.broadcastView(hosts, roster.ToView(changes, roster.Viewer{IsHost: true}, r.audience.publicVersion))
+}
+
+// broadcastView sends view, which ends at the latest commit, to those of members that do not await a replay. It modifies members.
+func (r *Room) broadcastView(members []*Member, view *protocol.RosterChanges) {
+	members = slices.DeleteFunc(members, func(m *Member) bool { return m.attachment != nil && m.attachment.awaitsReplay })
+	gatewaylink.Broadcast(listConnections(members), protocol.ServerMessage{Roster: view}, wire.Cursor{RosterVersion: r.rosterVersion})
+}
+
+// sendOwnViews sends changes to each member that sees them differently from the others, unless a snapshot replaces them.
 func (r *Room) sendOwnViews(changes []roster.Change) {
 	for index := range changes {
-		if !concernsAudience(changes[index]) {
+		change := &changes[index]
+		if !concernsAudience(*change) && change.Version != change.Record.SnapshotVersion {
 			continue
 		}
 		r.audience.isOutdated = true
-		m := r.members.Get(changes[index].Record.ID)
+		m := r.members.Get(change.Record.ID)
 		if m == nil || m.privateVersion == r.rosterVersion {
 			continue
 		}
 		m.privateVersion = r.rosterVersion
-		if a := m.attachment; a != nil && !a.awaitsReplay {
-			view := roster.ToView(changes, m.state.Record.ID, r.audience.publicVersion)
-			gatewaylink.Broadcast([]*gatewaylink.Connection{a.Connection}, protocol.ServerMessage{Roster: view}, wire.Cursor{RosterVersion: r.rosterVersion})
+		if m.attachment != nil && m.getCommittedRecord().SnapshotVersion < changes[0].Version {
+			r.broadcastView([]*Member{m}, roster.ToView(changes, m.getViewer(), r.audience.publicVersion))
 		}
 	}
 }
@@ -61,8 +90,11 @@ func (m *Member) handleSync(request *protocol.Sync) {
 	if r.writer != nil && !request.AcceptsRange {
 		changes, _ = r.writer.Committed.GetChanges(request.RosterVersion)
 	}
+	isHidden := func(change roster.Change) bool {
+		return !roster.Viewer{IsHost: m.state.Record.Rights.IsHost}.Receives(&change)
+	}
 	switch now := r.loop.Now(); {
-	case len(changes) > maxReplayedChanges || !slices.ContainsFunc(changes, func(change roster.Change) bool { return change.IsPrivate() }):
+	case len(changes) > maxReplayedChanges || !slices.ContainsFunc(changes, isHidden):
 		m.sendMissingChanges()
 	case now >= a.nextSyncSnapshotTime:
 		a.nextSyncSnapshotTime = now.Add(syncSnapshotInterval)

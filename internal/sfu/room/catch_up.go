@@ -18,11 +18,15 @@ const (
 
 // encodedRoster caches the JSON of a room's committed roster, from one tick to the next.
 type encodedRoster struct {
-	// snapshot is that of snapshotVersion, or nil.
-	snapshot        *wire.Snapshot
-	snapshotVersion uint64
+	public, hosts cachedSnapshot
 	// changes is keyed by version.
 	changes map[uint64][]byte
+}
+
+// cachedSnapshot has the snapshot of version, or nil.
+type cachedSnapshot struct {
+	snapshot *wire.Snapshot
+	version  uint64
 }
 
 func (s *Service) newSnapshot(members []protocol.Member) *wire.Snapshot {
@@ -30,10 +34,13 @@ func (s *Service) newSnapshot(members []protocol.Member) *wire.Snapshot {
 	return &wire.Snapshot{ID: s.config.NewGrant(0).Incarnation + s.snapshotCount, Members: protocol.EncodeMembers(members)}
 }
 
-func (r *Room) encodeSnapshot() *wire.Snapshot {
-	cache := &r.encodedRoster
-	if cache.snapshot == nil || cache.snapshotVersion != r.audience.publicVersion {
-		cache.snapshot, cache.snapshotVersion = r.service.newSnapshot(r.writer.Committed.ListMembers()), r.audience.publicVersion
+func (r *Room) encodeSnapshot(isHost bool) *wire.Snapshot {
+	cache, version := &r.encodedRoster.public, r.audience.publicVersion
+	if isHost {
+		cache, version = &r.encodedRoster.hosts, r.rosterVersion
+	}
+	if cache.snapshot == nil || cache.version != version {
+		*cache = cachedSnapshot{r.service.newSnapshot(r.writer.Committed.ListMembers(roster.Viewer{IsHost: isHost})), version}
 	}
 	return cache.snapshot
 }
@@ -76,7 +83,7 @@ func (m *Member) sendSnapshotIfBehind() (isSent bool) {
 	version := m.attachment.rosterVersion
 	changes, isComplete := m.room.writer.Committed.GetChanges(version)
 	needsSnapshot := !isComplete || len(changes) > maxReplayedChanges || m.attachment.hasOtherHistory(version) ||
-		version < max(uint64(m.state.Record.ID), m.state.Record.Admission.Version)
+		version < max(uint64(m.state.Record.ID), m.state.Record.Admission.Version, m.state.Record.SnapshotVersion)
 	if needsSnapshot {
 		m.sendSnapshot()
 	}
@@ -112,10 +119,10 @@ func (a *attachment) sendChanges(changes []roster.Change) {
 
 // encodeView returns the text of the roster message that has the member's view of changes.
 func (a *attachment) encodeView(changes []roster.Change) []byte {
-	if !slices.ContainsFunc(changes, concernsAudience) {
+	if !slices.ContainsFunc(changes, concernsAudience) && !slices.ContainsFunc(changes, concernsWaitingGuest) {
 		return a.room.encodeChanges(changes)
 	}
-	return protocol.ServerMessage{Roster: roster.ToView(changes, a.member.state.Record.ID, changes[0].Version-1)}.Encode()
+	return protocol.ServerMessage{Roster: roster.ToView(changes, a.member.getViewer(), changes[0].Version-1)}.Encode()
 }
 
 // encodeVisibleMembers returns the member's snapshot of the loaded roster.
@@ -123,5 +130,5 @@ func (m *Member) encodeVisibleMembers() *wire.Snapshot {
 	if record := &m.state.Record; !record.Rights.HasAny() {
 		return m.room.service.newSnapshot([]protocol.Member{record.Member})
 	}
-	return m.room.encodeSnapshot()
+	return m.room.encodeSnapshot(m.state.Record.Rights.IsHost)
 }

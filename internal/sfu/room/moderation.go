@@ -103,10 +103,10 @@ func (r *Room) chargeOwnChange() *protocol.Error {
 	}
 }
 
-// sendChangedRights sends a Joined if the member's rights differ from those of the latest one. The roster must be loaded.
+// sendChangedRights sends a Joined if the member's rights differ from those of the latest one, or have done so. The roster must be loaded.
 func (m *Member) sendChangedRights() {
 	a := m.attachment
-	if a == nil || m.room.isFollower() || a.sentRights == m.state.Record.Rights {
+	if a == nil || m.room.isFollower() || a.sentRights == m.state.Record.Rights && a.rosterVersion >= m.state.Record.SnapshotVersion {
 		return
 	}
 	if !m.sendSnapshotIfBehind() {

@@ -93,7 +93,7 @@ func (r *Room) enforceForAll(isCovered func(*roster.Record) bool, reply func(wir
 	staged := r.writer.Staged
 	restriction := enforcement.Restriction{Version: staged.GetVersion(), CoversEveryone: true}
 	// Each change of a member that may publish is sent to every client. A later version may reach none of them.
-	if last := staged.FindLastChange(func(change *roster.Change) bool { return !change.IsPrivate() && !change.Record.IsWaiting }); last != nil {
+	if last := staged.FindLastChange(func(change *roster.Change) bool { return roster.Viewer{}.Receives(change) && !change.Record.IsWaiting }); last != nil {
 		restriction.Version = last.Version
 	}
 	for _, record := range staged.ListRecords() {

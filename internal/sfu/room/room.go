@@ -7,7 +7,7 @@
 // Invariants:
 //   - Every confirmation follows a commit that compares the room's header. Until then a Joined is provisional.
 //   - Clients are sent only committed roster changes and committed reliable messages, in the store's order.
-//   - A client is sent no entry or change of another member of the audience.
+//   - A client is sent no entry or change of another member of the audience. Only hosts are sent those of waiting guests.
 //   - A member has at most one connection, and an earlier attempt never displaces a later one.
 //   - A restriction is reported as enforced only on acknowledgements, never on a timeout.
 //   - Without a writer, the members are those of the replica, and whatever needs the store waits.

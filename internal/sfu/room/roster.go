@@ -5,9 +5,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/calls"
 	"github.com/curvato/steadycall/internal/cluster/roster"
-	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
-	"github.com/curvato/steadycall/internal/sfu/gatewaylink"
 	"github.com/curvato/steadycall/internal/sfu/outbox"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -139,18 +137,22 @@ func (r *Room) handleCommit(changes []roster.Change) {
 
 func (r *Room) broadcastChanges(changes []roster.Change) {
 	r.sendOwnViews(changes)
-	view := roster.ToView(changes, 0, r.audience.publicVersion)
-	if len(view.Changes) == 0 && view.Room == (protocol.RoomState{}) {
+	view := roster.ToView(changes, roster.Viewer{}, r.audience.publicVersion)
+	isPublic := len(view.Changes) > 0 || view.Room != protocol.RoomState{}
+	hasHostView := slices.ContainsFunc(changes, concernsWaitingGuest)
+	if !isPublic && !hasHostView {
 		return
 	}
-	r.audience.publicVersion = r.rosterVersion
 	members := r.members.ListValues()
 	if changes[0].Version <= r.endVersion {
 		// Telling each ended member of the others' leaves would take quadratic time. Each is told of its own.
 		members = members[r.members.CountKeysUpTo(protocol.MemberID(r.endVersion)):]
 	}
-	members = slices.DeleteFunc(members, func(m *Member) bool {
-		return m.privateVersion == r.rosterVersion || m.attachment != nil && m.attachment.awaitsReplay
-	})
-	gatewaylink.Broadcast(listConnections(members), protocol.ServerMessage{Roster: view}, wire.Cursor{RosterVersion: r.rosterVersion})
+	if hasHostView {
+		r.sendHostView(changes, members)
+	}
+	if isPublic {
+		r.audience.publicVersion = r.rosterVersion
+		r.broadcastView(slices.DeleteFunc(members, func(m *Member) bool { return m.privateVersion == r.rosterVersion }), view)
+	}
 }

@@ -13,7 +13,7 @@ type view struct {
 	audience record.Audience
 }
 
-// checkViews: at each version, a client has the members outside the audience, and itself. One that stays connected
+// checkViews: at each version, a client has the members outside the audience, and itself. Only a host has the waiting ones. One that stays connected
 // reaches the latest such view, and the audience's counts.
 func (h *history) checkViews() {
 	if !h.hasViewers {
@@ -77,7 +77,7 @@ func (v *view) applyChanges(roster *record.Roster, isSDK bool) {
 func getView(roster map[uint32]record.Member, memberID uint32) (members map[uint32]record.Member, audience record.Audience) {
 	members = map[uint32]record.Member{}
 	for id, member := range roster {
-		if !member.IsAudience || id == memberID {
+		if !member.IsAudience && (!member.IsWaiting || roster[memberID].IsHost) || id == memberID {
 			members[id] = member
 		}
 		if member.IsAudience {

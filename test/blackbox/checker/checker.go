@@ -93,8 +93,15 @@ func CheckRecord(events []*record.Event) *Report {
 	return &c.report
 }
 
+// mayCauseWaiting reports whether the room can have waiting guests, which only its hosts receive.
+func mayCauseWaiting(event *record.Event) bool {
+	const action = "enable-waiting-room"
+	return record.MustWait(event.Identity) || event.Call != nil && event.Call.Operation == action ||
+		event.Sent != nil && event.Sent.Command != nil && event.Sent.Command.Action == action
+}
+
 func (r *room) addEvent(event *record.Event) {
-	r.events, r.hasViewers = append(r.events, event), r.hasViewers || record.IsViewer(event.Identity)
+	r.events, r.hasViewers = append(r.events, event), r.hasViewers || record.IsViewer(event.Identity) || mayCauseWaiting(event)
 	if event.Call != nil && slices.Contains([]string{"mute", "remove", "end"}, event.Call.Operation) {
 		r.requests = append(r.requests, event)
 	}

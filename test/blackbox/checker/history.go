@@ -132,6 +132,10 @@ func (h *history) addChanges(event *record.Event, changes []record.Change) {
 			h.addVersion(event.Time, change.Version)
 			continue
 		}
+		if event.Call == nil && change.Kind == "join" && change.Version != uint64(change.Member.ID) {
+			// Only a host sees an admission as an update.
+			change.Kind = "update"
+		}
 		known, isKnown := h.changes[change.Version]
 		if isKnown {
 			h.expect(RosterOrder, event.Time, known.Change == change, "one version is both %+v and %+v", known.Change, change)

@@ -109,7 +109,8 @@ func (h *history) hasLeaveCause(s *session, reason string, instant time.Duration
 			return other != s && other.startTime < instant && other.joinTime > s.startTime
 		})
 	case "timeout":
-		return s.abandonTime < instant
+		// A restored store refuses the resumes of its members.
+		return s.abandonTime < instant || h.hasRestoreBetween(s.startTime, instant)
 	case "roster-lost":
 		return slices.ContainsFunc(h.faults, func(event *record.Event) bool {
 			fault := event.Fault

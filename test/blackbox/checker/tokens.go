@@ -27,7 +27,8 @@ func (r *room) checkTokenAnswer(s *session, request, answer *record.Event) {
 	refusal, isJoin := getError(answer), request.Sent.Join != nil
 	switch {
 	case refusal != nil && refusal.Code == "token-expired":
-		r.expect(TokenValidity, answer.Time, request.Sent.Resume == nil && r.hasLossBetween(request.TokenTime, answer.Time),
+		isExpected := request.Sent.Resume == nil && r.hasLossBetween(request.TokenTime, answer.Time) || r.hasRestoreBetween(s.startTime, answer.Time)
+		r.expect(TokenValidity, answer.Time, isExpected,
 			"%s got %+v for a token of %s", s, refusal, formatTime(request.TokenTime))
 	case refusal != nil && refusal.Code == "invalid-token":
 		mayBeRevoked := slices.ContainsFunc(r.requests, func(removal *record.Event) bool {
@@ -36,6 +37,8 @@ func (r *room) checkTokenAnswer(s *session, request, answer *record.Event) {
 		})
 		r.expect(TokenValidity, answer.Time, mayBeRevoked,
 			"%s got %+v for a token of %s", s, refusal, formatTime(request.TokenTime))
+	case request.Sent.Resume != nil && getJoined(answer) != nil:
+		r.expect(TokenValidity, answer.Time, !r.hasRestoreBetween(s.joinTime, request.Time), "%s has resumed after a restore", s)
 	case isJoin && answer.Time == s.joinTime:
 		isRevoked := slices.ContainsFunc(r.requests, func(removal *record.Event) bool {
 			return removal.Call.Operation == "remove" && removal.Identity == s.identity && isStored(removal.Call) &&
@@ -48,6 +51,12 @@ func (r *room) checkTokenAnswer(s *session, request, answer *record.Event) {
 			"%s joined with a token of %s, revoked: %t, from before a loss: %t",
 			s, formatTime(request.TokenTime), isRevoked, isVoid)
 	}
+}
+
+func (r *room) hasRestoreBetween(startTime, endTime time.Duration) bool {
+	return slices.ContainsFunc(r.faults, func(event *record.Event) bool {
+		return event.Fault.Loss == record.LossSinceBackup && startTime < event.Fault.LossTime && event.Fault.LossTime < endTime
+	})
 }
 
 // checkGenerations: outside of the faults that lose the store, reads and joins name the same generation exactly if

@@ -419,7 +419,9 @@ func (c *Client) applyChange(change protocol.RosterChange) {
 	c.RosterVersion, c.Changes = change.Version, append(c.Changes, change)
 	c.RoomState = cmp.Or(change.Room, c.RoomState)
 	if change.Kind == protocol.ChangeJoin {
-		c.Members = append(c.Members, change.Member)
+		// An admission or promotion lists a member that has joined earlier.
+		index, _ := slices.BinarySearchFunc(c.Members, change.Member.ID, func(member protocol.Member, id protocol.MemberID) int { return cmp.Compare(member.ID, id) })
+		c.Members = slices.Insert(c.Members, index, change.Member)
 		return
 	}
 	index := slices.IndexFunc(c.Members, func(member protocol.Member) bool { return member.ID == change.Member.ID })

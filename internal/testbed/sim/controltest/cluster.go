@@ -246,7 +246,7 @@ func (c *Cluster) ReadRoster(room string) roster.Committed {
 	return committed
 }
 
-// CheckRosters fails the test unless each client has the committed roster of its room.
+// CheckRosters fails the test unless each client has the committed roster of its room, apart from the waiting guests that it may not see.
 func (c *Cluster) CheckRosters(clients ...*Client) {
 	c.t.Helper()
 	rosters := map[string]roster.Committed{}
@@ -256,11 +256,28 @@ func (c *Cluster) CheckRosters(clients ...*Client) {
 			committed = c.ReadRoster(client.Claims.Room)
 			rosters[client.Claims.Room] = committed
 		}
-		if client.RosterVersion != committed.Version || !slices.Equal(client.Members, committed.Members) {
+		committed.Members = client.ListVisible(committed.Members)
+		hiddenCount := 0
+		for _, change := range slices.Backward(committed.Changes) {
+			if change.Version <= client.RosterVersion || client.canSee(change.Member) || change.Room.Version != 0 {
+				break
+			}
+			hiddenCount++
+		}
+		if client.RosterVersion+uint64(hiddenCount) != committed.Version || !slices.Equal(client.Members, committed.Members) {
 			c.t.Fatalf("%s has members %v at version %d, expected %v at version %d",
 				client.Claims.Identity, client.Members, client.RosterVersion, committed.Members, committed.Version)
 		}
 	}
+}
+
+// ListVisible returns members without the waiting guests that the client may not see.
+func (c *Client) ListVisible(members []protocol.Member) []protocol.Member {
+	return slices.DeleteFunc(slices.Clone(members), func(member protocol.Member) bool { return !c.canSee(member) })
+}
+
+func (c *Client) canSee(member protocol.Member) bool {
+	return !member.IsWaiting || c.Rights.IsHost || member.ID == c.MemberID
 }
 
 // GetWallTime returns the virtual time, without any process's skew.
