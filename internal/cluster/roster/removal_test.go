@@ -121,3 +121,35 @@ func TestRemovalsOfAnEarlierFormatKeepTheirWholeLifetime(t *testing.T) {
 		}
 	}
 }
+
+func TestDeltaHasOnlyTheNewRemovals(t *testing.T) {
+	s := newUnreliableStore(1)
+	writer := s.claimRoom(t)
+	s.setClock(writer, 0)
+	var cursor DeltaCursor
+	var copied *Copy
+	removalIndex := 0
+	replicateRemovals := func(count, expectedCount int) {
+		t.Helper()
+		for range count {
+			removalIndex++
+			writer.StageRevocation(fmt.Sprint(removalIndex), protocol.TokenPeriod{}, 1)
+		}
+		s.loop.RunFor(time.Second)
+		delta := writer.TakeDelta(&cursor)
+		if copied = copied.ApplyDelta(delta); len(delta.Removals) != expectedCount {
+			t.Fatalf("the delta has %d removals, expected %d", len(delta.Removals), expectedCount)
+		}
+	}
+	replicateRemovals(10, 10)
+	replicateRemovals(1, 1)
+	replicateRemovals(maxRecentRemovals+1, maxRecentRemovals+12)
+	replicateRemovals(2, 2)
+	if !slices.Equal(copied.Removals, writer.removals) {
+		t.Fatalf("the copy has %d removals, expected the writer's %d", len(copied.Removals), len(writer.removals))
+	}
+	s.setClock(writer, MinRemovalLifetime+time.Minute)
+	if replicateRemovals(1, 1); len(copied.Removals) != 1 {
+		t.Fatalf("the copy has %d removals, expected only the unexpired one", len(copied.Removals))
+	}
+}

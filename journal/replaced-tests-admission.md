@@ -1,0 +1,14 @@
+# Tests that changed with the admission check
+
+| Test | Change | Reason |
+|---|---|---|
+| `TestMassResumeIsPacedAndSharesItsSnapshot` | Each member makes an update first. The assertions are the same. | It replayed changes from before the members' joins, which no client gets now. |
+| `attachClient` in `room/room_test.go` | A resume names its join's version, not 0. | The same |
+| `TestGuestWhoMustWaitDoesSoBeforeTheFirstHost` | The guest reloads with its invitation and its return token. | An invitation's admission belongs to its client. |
+| `TestInvitationAdmitsANewIdentityWithoutTheHostRight` | It expects the issuer too. | A new claim |
+| `TestFirstFormatOpensWhole` | It expects the missing rights. | It asserted the bug. |
+| `TestStoreRestartWithoutALossKeepsItsGenerationAndTokens` | The earliest issue time must be unchanged, not 0. | A new store has one. |
+| The tests that resume after a restore: `restartWithBackup`, `restoreAfterChange`, `TestRestoredClusterResumesItsMembers` | The operator runs `accept-earlier-tokens`. | `TestResumeAfterARestoreNeedsTheOperatorsConsent` covers the default. |
+| `CheckRosters`, `awaitViews`, `TestFaultsChangeNoOutcomeOfASchedule` | A client without the host right must lack the waiting guests. | Only hosts receive them. |
+| The black-box checker | A room with waiting guests is checked by each client's view, like one with an audience. After a restore, a resume must fail, and its member may time out. | The same two changes |
+| Its records `hosted.jsonl.gz` and `recorded.jsonl.gz` | They are from a new run. Every alteration is still found. | The checker finds the leak of waiting guests in the old ones. |
