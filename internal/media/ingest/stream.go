@@ -276,6 +276,10 @@ func (s *VideoStream) releaseLayer(now eventloop.Time, assembler *assembly.Assem
 		}
 		isContiguous := assembler.IsContiguous(candidate)
 		if !isContiguous && !candidate.Frame.IsKey && candidate.Frame.Timestamp-s.committedTimestamp > maxGapTicks {
+			// No repair comes this late. A layer that only counts as blocked has no receivers, so nothing would request its keyframe.
+			if candidate.Frame.Temporal == 0 {
+				s.track.handleUndecodableFrame(now, candidate.Frame)
+			}
 			continue
 		}
 		result := s.codec.ResolveFrame(candidate.Frame, isContiguous)
