@@ -25,9 +25,9 @@ Answering `unavailable` for a recorder without a connection was rejected: the SD
 |---|---|
 | The connection at the gateway | A machine without power closes none, and the gateway waits 15 s |
 | An answer to the owner's `recorderStatus` of each second | A recorder whose gateway is down still records well |
-| Acknowledged media | A session needs time to connect, and two recorders without UDP would replace each other every 2 s |
+| Acknowledged media | A recorder whose UDP is out for a few seconds would lose its entry and its files, although nobody could do better |
 
-Either of the last two counts. After 2 s without both, another recorder may join, and after 4 s the entry leaves. A successor started 2.8 s after the crash of a recorder and its gateway.
+Either of the last two counts. After 2 s without both, another recorder may join, and after 4 s the entry leaves. Another may also replace one that has had no media for 3.5 s. A successor started 2.8 s after the crash of a recorder and its gateway.
 
 The successor lists the time since its predecessor as a gap. The first version dated that from the last sign, and the random-fault test found up to 1.2 s unlisted: a sign of media lags the failure by 0.7 s, and by more from another section. It now uses the last answer, or the predecessor's manifest if that is in the same output directory.
 

@@ -103,6 +103,18 @@ func TestRecorderWithOnlyMediaKeepsItsEntry(t *testing.T) {
 	})
 }
 
+func TestRecorderWithOnlySignallingKeepsItsEntryUntilAnotherRuns(t *testing.T) {
+	runInBothLayouts(t, func(_ *testing.T, m *meeting) {
+		recorder := m.startWithOnlyRecorder()
+		for _, node := range m.Nodes {
+			node.BlockedClients = append(node.BlockedClients, recorder)
+		}
+		m.Loop.RunFor(takeoverDeadline)
+		m.checkRecording(true)
+		m.waitForRecorder(m.serveRecordings(), 1, time.Second)
+	})
+}
+
 func TestRecorderThatLeavesIsReplaced(t *testing.T) {
 	runInBothLayouts(t, func(_ *testing.T, m *meeting) {
 		recorders := m.startRecordedMeeting()

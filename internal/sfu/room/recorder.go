@@ -15,6 +15,8 @@ const (
 	// covers two ticks, each of which it acknowledges. After recorderTimeout its entry is removed, which tells the
 	// members that nobody records. Lower values split more recordings into several directories.
 	recorderTakeoverTimeout, recorderTimeout = 2 * time.Second, 4 * time.Second
+	// After recorderMediaTimeout without media, another recorder may replace one that still has signalling.
+	recorderMediaTimeout = 3500 * time.Millisecond
 	// maxMediaSignAge is how long a failed recorder in a further section can still seem to acknowledge its media.
 	maxMediaSignAge = 2500 * time.Millisecond
 	// noticeBatchDelay lets the acknowledgements of many members share one protocol.RecorderStatus.
@@ -26,6 +28,8 @@ type recorderState struct {
 	// id is that of the latest recorder, and heardTime its latest sign of life, or when this owner first knew of it.
 	id        protocol.MemberID
 	heardTime eventloop.RunningTime
+	// mediaTime is the same for the signs of its media alone.
+	mediaTime eventloop.RunningTime
 	// aliveTime is until when it has certainly lived, or 0. A sign of its media is up to maxMediaSignAge old.
 	aliveTime eventloop.RunningTime
 	// predecessor is the state as of that recorder's join, if it continues a recording.
@@ -53,20 +57,27 @@ func (r *Room) HasRecorderMedia() bool {
 	return recorder != nil && recorder.hasRecorderMedia()
 }
 
-// getRecorderSilence returns the time since the recorder's latest sign of life. A new owner starts at 0.
-func (r *Room) getRecorderSilence(recorder *Member) time.Duration {
+// updateRecorderSigns takes the state of the recorder's media, and returns the present time.
+func (r *Room) updateRecorderSigns(recorder *Member) (now eventloop.RunningTime) {
 	state, now := &r.recording.recorder, r.service.config.GetRunningTime()
 	if state.id != recorder.state.Record.ID {
-		state.id, state.heardTime, state.aliveTime = recorder.state.Record.ID, now, 0
+		state.id, state.heardTime, state.mediaTime, state.aliveTime = recorder.state.Record.ID, now, now, 0
 	}
 	if recorder.hasRecorderMedia() {
-		state.heardTime, state.aliveTime = now, max(state.aliveTime, now.Add(-maxMediaSignAge))
+		state.heardTime, state.mediaTime, state.aliveTime = now, now, max(state.aliveTime, now.Add(-maxMediaSignAge))
 	}
-	return now.Sub(state.heardTime)
+	return now
+}
+
+// getRecorderSilence returns the time since the recorder's latest sign of life. A new owner starts at 0.
+func (r *Room) getRecorderSilence(recorder *Member) time.Duration {
+	now := r.updateRecorderSigns(recorder)
+	return now.Sub(r.recording.recorder.heardTime)
 }
 
 func (r *Room) isRecorderLost(recorder *Member) bool {
-	return r.getRecorderSilence(recorder) > recorderTakeoverTimeout || recorder.state.HasClosedConnection && !recorder.hasRecorderMedia()
+	return r.getRecorderSilence(recorder) > recorderTakeoverTimeout || recorder.state.HasClosedConnection && !recorder.hasRecorderMedia() ||
+		r.service.config.GetRunningTime().Sub(r.recording.recorder.mediaTime) > recorderMediaTimeout
 }
 
 // superviseRecorder runs at each tick.
@@ -148,8 +159,8 @@ func (r *Room) handleRecordingAck(applied *wire.Applied) {
 	switch {
 	case recorder == nil || m == nil || m.state.Record.RequestID != applied.RequestID:
 	case m == recorder:
-		now := r.service.config.GetRunningTime()
-		state.id, state.heardTime, state.aliveTime = id, now, now
+		now := r.updateRecorderSigns(recorder)
+		state.heardTime, state.aliveTime = now, now
 		r.acceptStartsIfRecorded()
 	case applied.RosterVersion >= uint64(id) && m.state.Record.Rights.HasAny():
 		if m.lacksNotice(id) && !state.isStatusPending {
