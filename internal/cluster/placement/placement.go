@@ -163,11 +163,12 @@ const (
 	minGainShare = 0.25
 )
 
-// IsWorthReplacing compares the scores of a room's standby and of another peer,
-// for an owner of ownerCount participants. Unless the standby has a defect that
-// the peer lacks, the peer must be underloaded: no busier after a takeover than the owner is now.
-func IsWorthReplacing(standbyScore, peerScore float64, ownerCount int) bool {
-	gain := standbyScore - peerScore
-	isUnderloaded := math.Mod(peerScore, penalty) <= float64(ownerCount)
-	return gain > penalty/2 || isUnderloaded && gain > max(minGain, minGainShare*float64(ownerCount))
+// HasDefect compares the scores of a room's standby and of another peer. It reports whether only the standby has a defect.
+func HasDefect(standbyScore, peerScore float64) bool { return standbyScore-peerScore > penalty/2 }
+
+// IsUnderloaded compares the same scores, for an owner of ownerCount participants. It reports whether the peer has
+// much less load, and would be no busier after a takeover than the owner is now.
+func IsUnderloaded(standbyScore, peerScore float64, ownerCount int) bool {
+	return math.Mod(peerScore, penalty) <= float64(ownerCount) &&
+		standbyScore-peerScore > max(minGain, minGainShare*float64(ownerCount))
 }

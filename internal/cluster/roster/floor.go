@@ -14,7 +14,7 @@ import (
 const (
 	// lostVersionMargin and lostEpochMargin exceed what a room issues between the last state that any process knows and its loss.
 	lostVersionMargin = 1 << 16
-	lostEpochMargin   = 1 << 8
+	lostEpochMargin   = 1 << 10
 	// A floor after a loss is also at least one version for each versionInterval since versionOrigin. That
 	// passes a history of which nothing is left. maxClockVersion leaves half of the 32-bit member IDs unused.
 	versionInterval = 250 * time.Millisecond

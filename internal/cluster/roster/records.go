@@ -42,10 +42,12 @@ type Header struct {
 	// SecondStandby ranks after Standby.
 	SecondStandby Grant `json:"secondStandby,omitzero"`
 	// LastEpoch is the highest epoch granted.
-	LastEpoch   profile.Epoch  `json:"lastEpoch"`
-	Version     uint64         `json:"version"`
-	MemberCount int            `json:"memberCount"`
-	WriteTime   eventloop.Time `json:"writeTime"`
+	LastEpoch profile.Epoch `json:"lastEpoch"`
+	// ReservedEpochs is valid only while it ends at LastEpoch.
+	ReservedEpochs EpochRange     `json:"reservedEpochs,omitzero"`
+	Version        uint64         `json:"version"`
+	MemberCount    int            `json:"memberCount"`
+	WriteTime      eventloop.Time `json:"writeTime"`
 	// LogTime is the room's own clock at this write. Each owner continues it with its monotonic clock, so it
 	// is never ahead of the time that has passed. An older program writes none, and WriteTime stands in for it.
 	LogTime eventloop.Time `json:"logTime,omitzero"`

@@ -13,7 +13,7 @@ import (
 
 const (
 	// epochJump passes the grants that an owner committed after it last replicated its header.
-	epochJump = 8
+	epochJump = 8 * (reservedEpochCount + 1)
 	// incompleteTimeout is how long after its latest step a restoration counts as abandoned. It
 	// exceeds the store's deadline; a longer one delays a room whose restoring node has failed.
 	incompleteTimeout = 2 * time.Second

@@ -61,8 +61,10 @@ type Load struct {
 	// OtherDrainCount is what the drains of peers other than the heartbeat's sender are about to add.
 	OtherDrainCount int `json:"-"`
 	// Capacity follows from the configured limit and the measured CPU and egress.
-	Capacity   int  `json:"capacity"`
-	IsDraining bool `json:"draining"`
+	Capacity int `json:"capacity"`
+	// CapacityShortfall is how much lower it has recently been.
+	CapacityShortfall int  `json:"-"`
+	IsDraining        bool `json:"draining"`
 	// IsStalling means that the process was recently kept from running.
 	IsStalling bool `json:"stalling"`
 	// LongestStallMillis is the longest short stall of the last minute.
@@ -93,6 +95,13 @@ type Load struct {
 // IsDegraded reports whether the node should get new work only as a last resort.
 func (l Load) IsDegraded() bool {
 	return l.IsStalling || l.IsMediaSilent || l.IsUnreliable || l.IsStoreIsolated
+}
+
+// GetSteady returns l with its lowest recent capacity. Optional work goes only to a node that has that capacity, and
+// leaves only one that lacks the present capacity, so the noise of the measurement moves nothing back and forth.
+func (l Load) GetSteady() Load {
+	l.Capacity, l.CapacityShortfall = l.Capacity-l.CapacityShortfall, 0
+	return l
 }
 
 // GetUsedShare returns the share of its capacity that the node would use with addedCount more participants.

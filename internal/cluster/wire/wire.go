@@ -55,6 +55,9 @@ type Envelope struct {
 	StandbyPath    *StandbyPath
 	Dismissal      *Dismissal
 	DismissalAck   *DismissalAck
+	PathProbe      *PathProbe
+	// IsPathProbeAnswered means that the client of a PathProbe has answered the sender.
+	IsPathProbeAnswered bool
 	// PathRequest asks a standby for a PathReport on its loss to one client.
 	PathRequest *mediaplane.MeasurePath
 	PathReport  *mediaplane.PathMeasured

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/sfu/control"
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 )
 
@@ -114,11 +113,15 @@ func TestDrainBesideNewNodeThatReachesNoClientCausesNoRejoin(t *testing.T) {
 	checkSessionCount(t, clients, 1)
 }
 
-// The owner crashes during a replacement, so the next owner adopts the successor as its first standby.
-func TestInheritedUnreliableStandbyThatReachesNoClientLosesTheFirstRank(t *testing.T) {
+// The owner crashes just after the appointment, so the next owner adopts the successor as its first standby.
+func TestInheritedStandbyThatReachesNoClientLosesTheFirstRank(t *testing.T) {
 	t.Parallel()
-	c, clients, blocked := startClusterWithBlockedUnreliableNode(t)
+	c, clients := startLoadedCluster(t, controltest.Options{NodeCount: 5}, 65)
+	blocked := c.Nodes[0]
+	pauseNode(c, blocked, takeoverPauseDuration)
+	c.Loop.RunFor(2 * time.Second)
 	c.WaitUntil(10*time.Second, "the unreliable node is a standby", func() bool { return len(blocked.Node.GetStatus().StandbyRooms) > 0 })
+	blocked.IsMediaBlocked = true
 	c.Loop.RunFor(2 * time.Second)
 	owner, _ := c.GetRoles(blocked.Node.GetStatus().StandbyRooms[0].Name)
 	owner.Kill()
@@ -127,27 +130,33 @@ func TestInheritedUnreliableStandbyThatReachesNoClientLosesTheFirstRank(t *testi
 	checkSessionCount(t, clients, 1)
 }
 
-func TestRoomFailsOverTwiceWhenTheStoreFailsDuringAFailedReplacement(t *testing.T) {
+func TestRoomFailsOverTwiceWhenTheStoreFailsWhileABlockedSuccessorIsProbed(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Mark(t, "a room has two grants, so a successor displaces the second standby before it can check a path")
 	c, clients, blocked := startClusterWithBlockedUnreliableNode(t)
-	c.WaitUntil(10*time.Second, "the unreliable node is a standby", func() bool { return len(blocked.Node.GetStatus().StandbyRooms) > 0 })
-	roomName := blocked.Node.GetStatus().StandbyRooms[0].Name
+	c.WaitUntil(10*time.Second, "no client is offered the unreliable node", func() bool {
+		return !slices.ContainsFunc(clients, func(member *client) bool { return member.IsOffered(blocked) })
+	})
+	var probed *client
+	c.WaitUntil(10*time.Second, "a client checks the unreliable node", func() bool {
+		if index := slices.IndexFunc(clients, func(member *client) bool { return member.IsOffered(blocked) }); index >= 0 {
+			probed = clients[index]
+		}
+		return probed != nil
+	})
 	c.Loop.RunFor(time.Second)
 	for _, node := range c.Nodes {
 		node.IsStoreBlocked = true
 	}
 	for range 2 {
-		owner, _ := c.GetRoles(roomName)
+		owner, _ := c.GetRoles(probed.Claims.Room)
 		owner.Kill()
 		c.Loop.RunFor(5 * time.Second)
 	}
-	waitForMedia(t, c, time.Second, slices.DeleteFunc(clients, func(member *client) bool { return member.Claims.Room != roomName }))
+	waitForMedia(t, c, time.Second, slices.DeleteFunc(clients, func(member *client) bool { return member.Claims.Room != probed.Claims.Room }))
 }
 
 func TestBlockedStandbyOfSignallingOnlyRoomIsReplacedOnceTheRoomHasMedia(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Mark(t, "a peer that reaches no client is excluded as a successor, but is not retired as an installed standby")
 	c := controltest.New(t, controltest.Options{MaxParticipants: 60})
 	for index := range 48 {
 		member := c.NewClient(fmt.Sprintf("room%02d", index/2))

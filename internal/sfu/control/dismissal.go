@@ -139,5 +139,6 @@ func (r *ownedRoom) hasDroppedGrant(grant roster.Grant) bool {
 		return false
 	}
 	header := r.roster.GetWriter().GetHeader()
-	return grant.Epoch > r.key.Epoch && grant.Epoch <= header.LastEpoch && !header.HasHolder(grant)
+	return grant.Epoch > r.key.Epoch && grant.Epoch <= header.LastEpoch && !header.HasHolder(grant) &&
+		!header.IsEpochReserved(grant.Epoch)
 }

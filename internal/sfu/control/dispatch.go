@@ -83,6 +83,10 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 		n.peers.HandleWindowReply(address, envelope.WindowReply)
 	case envelope.TrialResult != nil:
 		n.moves.HandleTrialResult(envelope.TrialResult)
+	case envelope.PathProbe != nil:
+		n.handlePathProbe(address, envelope.PathProbe)
+	case envelope.IsPathProbeAnswered:
+		n.peers.HandleProbeSuccess(address)
 	case envelope.StandbyPath != nil:
 		n.handleStandbyPath(envelope.StandbyPath)
 	case envelope.Dismissal != nil:
@@ -134,6 +138,8 @@ func (n *Node) HandleEvent(event mediaplane.Event) {
 			m.HandlePathChange(event)
 		} else if standby := n.getStandbyRoom(event.Key.Room); standby != nil {
 			standby.replica.HandlePathChange(event)
+		} else {
+			n.handleProbedPath(event)
 		}
 	case mediaplane.NominationIgnored:
 		if m := n.getSessionMember(event.Key); m != nil {

@@ -77,6 +77,7 @@ func (n *Node) getLoad() wire.Load {
 		IsRecovering:       n.isRecovering(), HasGateway: n.monitor.GetRunningTime().Sub(n.gatewayLossTime) > 2*maintenanceInterval,
 		AcknowledgementAge: n.mediaPath.GetAcknowledgementAge(),
 	}
+	load.CapacityShortfall = n.capacities.GetRecentShortfall(load.Capacity)
 	n.store.ReportLoad(&load)
 	// A node claims no room until it has read its own record, so the gateways must prefer any other.
 	load.IsStoreUnreachable = load.IsStoreUnreachable || !n.hasRegistered

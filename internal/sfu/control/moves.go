@@ -29,7 +29,7 @@ func (r *ownedRoom) newMover() *move.Room {
 		GetState: func() move.RoomState {
 			return move.RoomState{
 				ParticipantCount: r.participantCount, ReservedCount: r.reservedCount, TakeoverTime: r.takeover.Time,
-				IsRecovered: r.isRecovered, IsHinted: r.isHinted, HasJustMoved: r.media.HasJustMoved(),
+				IsRecovered: r.isRecovered, IsHinted: r.isHinted,
 			}
 		},
 	})

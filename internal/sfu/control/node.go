@@ -115,12 +115,14 @@ type Node struct {
 	archive      *generation.Archive
 	history      *calls.History
 	dismissals   dismissals
+	pathProbes   pathProbes
 	rosters      *room.Service
 	sections     *section.Service
 	spread       *spread.Service
 	// participantCount, reservedCount and hintedCount are the sums over rooms, and replicatedCount is reservedCount for those with a standby.
 	participantCount, reservedCount, hintedCount, replicatedCount int
 	growth                                                        placement.GrowthForecast
+	capacities                                                    placement.CapacityHistory
 
 	maintenanceTimer *eventloop.Timer
 	// gatewayLossTime is when no gateway last reached this node, and servedTime when it was
@@ -192,6 +194,7 @@ func New(config Config) *Node {
 func (n *Node) runMaintenance() {
 	n.maintenanceTimer.SetAt(n.loop.Now().Add(maintenanceInterval / 2).RoundUp(maintenanceInterval))
 	n.workers.MeasureLoad(n.getOccupancy())
+	n.capacities.AddSample(n.loop.Now(), n.getResources().GetRoomCapacity().Count)
 	n.updateWatches()
 	n.checkGateways()
 	n.store.CheckIsolation()

@@ -28,6 +28,7 @@ func (n *Node) handleRegistryChange([]*registry.Node) {
 	n.registerSelf()
 	n.updateRegions()
 	n.peers.HandleRegistryChange()
+	n.moves.HandleRegistryChange()
 	// A large cluster changes often, and waits for the next maintenance.
 	if len(n.peers.ListCandidates()) < replication.MinPeerCount {
 		n.updateWatches()

@@ -21,7 +21,6 @@ func (n *Node) startReplication() {
 		GetArchivedCopy: n.archive.GetCopy, HasStoreFailed: n.store.HasRecentlyFailed, IsUnserved: n.isUnserved,
 		WasStoreLate: n.store.WasRecentlyLate, ProbeStore: n.store.ReadProbeKey,
 		HasNoInput: func() bool { return n.cluster.HasNoInput() },
-		IsDraining: func() bool { return n.moves.IsDraining() },
 	})
 	n.payloads = replication.NewPayloads(n.peers, n.isRoomHeld)
 }

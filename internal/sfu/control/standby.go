@@ -76,8 +76,9 @@ func (n *Node) handleReplication(address string, message *wire.Replication) {
 		}
 		// A handover that was delayed may have been revoked since. The owner repeats one that it still requests.
 		if message.IsHandover && !n.moves.IsDraining() && n.loop.Now().Sub(s.watch.peer.GetContactTime()) < detector.SuspicionTimeout {
-			if s.promote(true); message.Trial != nil {
-				n.rooms.Get(key.Name).observeTrial(address, message.Trial)
+			r := s.promote(true)
+			if r.mover.InheritMoves(message.MoveCount); message.Trial != nil {
+				r.observeTrial(address, message.Trial)
 			}
 			return
 		}

@@ -25,7 +25,7 @@ func (s *standbyRoom) isCheckable(state *wire.MemberState) bool {
 
 // promote makes this node the owner. Media and signalling continue at once;
 // only roster writes wait for the claim in the store.
-func (s *standbyRoom) promote(isPlanned bool) {
+func (s *standbyRoom) promote(isPlanned bool) *ownedRoom {
 	n, now, status := s.node, s.node.loop.Now(), s.replica.GetStatus()
 	s.unregister()
 	r := n.addRoom(s.key)
@@ -75,6 +75,7 @@ func (s *standbyRoom) promote(isPlanned bool) {
 	})
 	n.takeovers.addTakeover(Takeover{Time: n.loop.GetWallTime(), Room: s.key.Name, Epoch: s.key.Epoch, PreviousOwner: s.owner.Address, IsPlanned: isPlanned})
 	r.logger.Info("room taken over", "previousOwner", s.owner.Address, "planned", isPlanned, "members", r.media.GetMemberCount())
+	return r
 }
 
 // prefetchStates prefetches for later members than the first, whose states a standby has not read for a second.

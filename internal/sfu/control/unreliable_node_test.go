@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 )
 
@@ -121,7 +120,6 @@ func TestPauseOfAnUnreliableNodeAfterACrashCausesNoRejoin(t *testing.T) {
 
 func TestExistingRoomsAdmitMembersBesideAPausedNodeOfAnOwnersZone(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Mark(t, "the first standby must be in another zone, so only a move of calls to the unreliable node would free capacity")
 	c, _ := startLoadedCluster(t, controltest.Options{NodeCount: 4, ZoneCount: 2}, 55)
 	pauseNode(c, c.Nodes[0], takeoverPauseDuration)
 	c.Loop.RunFor(10 * time.Second)

@@ -48,7 +48,7 @@ func NewReplica(key mediaplane.RoomKey, clients Clients) *Replica {
 
 // HandleReplication takes a message of the owner that the standby has applied.
 func (r *Replica) HandleReplication(message *wire.Replication) {
-	r.otherStandby, r.isSecond, r.isDamped = message.OtherStandby, message.IsSecond(), message.IsDamped
+	r.otherStandby, r.isSecond, r.isDamped = message.OtherStandby, message.TakesOverSecond(), message.IsDamped
 	r.isSpanning = message.Sections != nil && len(message.Sections.States) > 1
 	r.replicationTime = r.watch.cluster.Loop.Now()
 }
@@ -130,7 +130,12 @@ func (r *Replica) getSuccessionDelay() time.Duration {
 	if first := monitor.GetPeer(r.otherStandby.Address); first != nil && r.watch.hasFailedWithOwner(first) {
 		return successionDelay
 	}
-	return successionDelay + 2*monitor.GetMaxRoundTrip()
+	delay := successionDelay + 2*monitor.GetMaxRoundTrip()
+	if r.clients.CountCheckableClients() == 0 && r.clients.HasOpenSession() {
+		// No client knows this standby yet, so a takeover from a first one that is merely slow would make all rejoin.
+		delay += dampedTimeout
+	}
+	return delay
 }
 
 // hasFailedWithOwner reports whether the first standby is down for another reason than

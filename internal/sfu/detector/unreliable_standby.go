@@ -6,15 +6,11 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/wire"
 )
 
-// No relocation gives a running call to an unreliable peer. But it becomes the first standby of the rooms
-// that would fill another peer after this node's failure, since that peer refuses joins to its own rooms meanwhile.
-const (
-	// maxStandbyShare is the share of its capacity above which a first standby passes rooms to an unreliable peer.
-	maxStandbyShare = 0.9
-	// maxReturnShare is the share up to which it gets them back. The difference keeps joins and
-	// leaves from causing ICE restarts.
-	maxReturnShare = 0.8
-)
+// A relocation gives a running call to an unreliable peer only as a last resort. But it becomes the first standby of
+// the rooms that would fill another peer after this node's failure, since that peer refuses joins to its own rooms meanwhile.
+
+// maxStandbyShare is the share of its capacity above which a first standby passes rooms to an unreliable peer.
+const maxStandbyShare = 0.9
 
 // StandbyPeer is a peer that is, or may become, the first standby of one room.
 type StandbyPeer struct {
@@ -25,9 +21,9 @@ type StandbyPeer struct {
 	Share float64
 }
 
-// isOnlyUnreliable reports whether a node with load is degraded for an earlier event, and
+// IsOnlyUnreliable reports whether a node with load is degraded for an earlier event, and
 // shows no present fault or recurring stall.
-func isOnlyUnreliable(load wire.Load) bool {
+func IsOnlyUnreliable(load wire.Load) bool {
 	wasUnreliable := load.IsUnreliable
 	load.IsUnreliable = false
 	return wasUnreliable && !load.IsDegraded() && !load.HasMediaFault && !load.IsStoreUnreachable &&
@@ -47,19 +43,9 @@ func FindUnreliableSuccessor[T any](first StandbyPeer, candidates iter.Seq2[T, S
 		case !peer.Load.IsDegraded():
 			// A healthy peer has the capacity.
 			return none
-		case !isFound && isOnlyUnreliable(peer.Load):
+		case !isFound && IsOnlyUnreliable(peer.Load):
 			successor, isFound = candidate, true
 		}
 	}
 	return successor
-}
-
-// IsNeededInsteadOf reports whether this first standby is unreliable, and keeps its rank
-// because the room would nearly fill other.
-func (p StandbyPeer) IsNeededInsteadOf(other StandbyPeer) bool {
-	// One stall causes no replacement.
-	load := p.Load
-	load.IsStalling = false
-	gainsZone := p.IsInOwnersZone && !other.IsInOwnersZone
-	return isOnlyUnreliable(load) && !gainsZone && p.Share <= 1 && other.Share > maxReturnShare
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/curvato/steadycall/internal/sfu/replication"
 )
 
-// moveExcessRoom starts to move one room of a node whose rooms have outgrown the guess that placed them.
+// moveExcessRoom starts to move one room, the largest that fits, of a node whose rooms have outgrown the guess that placed them.
 // Rooms with a size hint, and those that have moved before, stay: a move costs its clients a short gap.
 func (p *Planner) moveExcessRoom() {
 	var peerLoads []wire.Load
@@ -19,25 +19,28 @@ func (p *Planner) moveExcessRoom() {
 			peerLoads = append(peerLoads, peer.Load)
 		}
 	}
-	if len(peerLoads) < replication.MinPeerCount || p.HasRecentTakeover() {
+	if len(peerLoads) < replication.MinPeerCount {
 		return
 	}
 	load, rooms := p.GetLoad(), p.rooms.ListValues()
-	if !placement.HasExcessLoad(load, peerLoads) || slices.ContainsFunc(rooms, func(r *Room) bool { return r.move != nil }) {
+	if !placement.HasExcessLoad(load, peerLoads) {
 		return
 	}
-	var largest *Room
+	isMoving := slices.ContainsFunc(rooms, (*Room).IsPending)
+	slices.SortStableFunc(rooms, func(a, b *Room) int { return b.GetState().ParticipantCount - a.GetState().ParticipantCount })
 	for _, r := range rooms {
 		target, state := r.Standbys.GetMoveTarget(), r.GetState()
 		if state.IsHinted || state.TakeoverTime != 0 || target == nil || p.Peers.GetRegion(target.Address) != p.Self.Region ||
-			!placement.IsWorthMoving(load, target.Peer.Load, state.ParticipantCount) {
+			!placement.IsWorthMoving(load, target.Peer.Load.GetSteady(), state.ParticipantCount) {
 			continue
 		}
-		if largest == nil || state.ParticipantCount > largest.GetState().ParticipantCount {
-			largest = r
-		}
-	}
-	if largest != nil {
-		largest.startMove()
+		r.requestChange(reasonExcess, func() bool {
+			if isMoving {
+				return false
+			}
+			r.startOptionalMove()
+			isMoving = true
+			return true
+		})
 	}
 }

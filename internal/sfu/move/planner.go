@@ -1,10 +1,11 @@
 // Package move decides when a node hands its rooms to their standbys: in a drain, for capacity, towards their
-// members' region, and when it is starved or isolated from the store.
+// members' region, and when it suspects a fault of its own. It also decides when a working standby is replaced.
 //
 // Invariants:
 //   - A room has at most one move, and its target is a standby that the committed header has named, and no pending
 //     appointment drops.
 //   - A suspected fault of the node moves one room at first, and more only while the moved rooms recover.
+//   - Every change that no fault or drain forces has a hold time, a cooldown for its room and a budget for the node.
 //   - A move that has not completed within abortTimeout of its latest wait is aborted, and the room's joins proceed.
 package move
 
@@ -64,9 +65,12 @@ type Planner struct {
 	Config
 	rooms sorted.Map[string, *Room]
 	drain *drain
-	// overloadTime is since when the participants have exceeded the capacity, or 0.
-	overloadTime eventloop.Time
-	trials       [wire.FaultCount]trialSeries
+	// budgetTime is when the optional changes so far will have been paid for.
+	budgetTime eventloop.Time
+	// disturbanceTime is that of the latest takeover, stall or trouble with the store. isBusy is IsRecovering at the latest Advance.
+	disturbanceTime eventloop.Time
+	isBusy          bool
+	trials          [wire.FaultCount]trialSeries
 	// awaitedTrials is by room.
 	awaitedTrials map[string]awaitedTrial
 }
@@ -86,6 +90,7 @@ func (p *Planner) NeedsRegistration() bool {
 
 // Advance starts the moves that the node's state calls for.
 func (p *Planner) Advance() {
+	p.observeNode()
 	switch {
 	case p.drain != nil:
 		p.drain.advancePlan()
@@ -96,11 +101,9 @@ func (p *Planner) Advance() {
 		p.shedRoom()
 	default:
 		p.relocateRooms()
-		p.moveRoomToMembers()
+		p.moveRoomsToMembers()
 		p.moveExcessRoom()
-		if p.Restarts.GetCount() == 0 && !p.HasRecentTakeover() {
-			p.Peers.Rebalance(p.GetOccupancy().ReservedCount)
-		}
+		p.replaceStandbys()
 	}
 }
 
@@ -108,7 +111,7 @@ func (p *Planner) Advance() {
 func (p *Planner) shedRoom() {
 	for _, r := range p.rooms.ListValues() {
 		link := r.Standbys.GetMoveTarget()
-		if r.move != nil || link == nil {
+		if r.move != nil || link == nil || r.Media.HasJustMoved() {
 			continue
 		}
 		// A standby that was unreliable earlier is still better than this node is now.

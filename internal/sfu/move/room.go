@@ -35,8 +35,8 @@ type RoomConfig struct {
 type RoomState struct {
 	ParticipantCount, ReservedCount int
 	// TakeoverTime is 0 unless the room has come from a replica. IsRecovered means that it has come from the store.
-	TakeoverTime                        eventloop.Time
-	IsRecovered, IsHinted, HasJustMoved bool
+	TakeoverTime          eventloop.Time
+	IsRecovered, IsHinted bool
 }
 
 // Room is the state of one owned room's moves.
@@ -45,8 +45,8 @@ type Room struct {
 	planner *Planner
 	move    *move
 	// relocation is nil unless this node lacks the capacity for the room, or another region is nearer to its members.
-	relocation   *relocation
-	regionChoice regionChoice
+	relocation *relocation
+	changes    changeState
 	// The room has asked for a trial from trialWaitTime to trialRequestTime, and gets none before trialRetryTime.
 	trialWaitTime, trialRequestTime, trialRetryTime eventloop.Time
 }
@@ -88,7 +88,11 @@ func (r *Room) GetMove() replication.Move {
 	if r.move == nil {
 		return replication.Move{}
 	}
-	return replication.Move{IsPending: true, Target: r.move.target, IsOptional: r.move.isOptional, Trial: r.move.trial}
+	state := replication.Move{IsPending: true, Target: r.move.target, IsOptional: r.move.isOptional, Trial: r.move.trial}
+	if state.Count = r.changes.moves.getCount(r.planner.Loop.Now()); !r.move.isOptional && !r.planner.IsDraining() {
+		state.Count++
+	}
+	return state
 }
 
 // HandleAppointment forgets a target that is no longer a standby.
@@ -121,7 +125,7 @@ func (r *Room) Advance() {
 	}
 	link := r.Standbys.GetMoveTarget()
 	// An isolated node cannot complete an appointment.
-	if link == nil || r.Standbys.IsAppointing() && !r.planner.Store.IsIsolated() {
+	if link == nil || (r.Standbys.IsAppointing() || r.Standbys.IsAwaitingFirst()) && !r.planner.Store.IsIsolated() {
 		return
 	}
 	// A target whose reply is late may have taken over. A second takeover would make the clients rejoin.

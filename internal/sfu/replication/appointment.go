@@ -17,6 +17,7 @@ const RetirementTimeout = 10 * time.Second
 // CheckStandbys appoints standbys for the vacant ranks, and in place of dispensable ones.
 func (g *Group) CheckStandbys() {
 	g.cancelFailedReplacement()
+	g.updateReadiness()
 	var kept []*Link
 	for index, link := range g.standbys {
 		if link.HasFailed() {
@@ -82,20 +83,42 @@ func (g *Group) GetReplaceableLink() *Link {
 	return nil
 }
 
-// ReplaceFirstStandby gives successor the second rank, from which it moves up when it can reach the clients.
-// It does nothing if that would release the only standby that reaches some client.
+func (g *Group) getLastLink() *Link { return g.standbys[len(g.standbys)-1] }
+
+// ReplaceFirstStandby gives successor the first rank if a far standby can stay behind it. Otherwise it gives it the
+// second, from which it moves up when it can reach the clients.
 // If first reaches no client and the second standby does, that one moves up instead.
 func (g *Group) ReplaceFirstStandby(first *Link, successor *registry.Node) (hasStarted bool) {
-	switch last := g.standbys[len(g.standbys)-1]; {
+	switch last := g.getLastLink(); {
+	case last != first && last.IsLive() && g.canPrecede(last, successor):
+		return g.replaceStandby(first, last, successor)
 	case last.IsLive() && (last.Address == successor.Address || last.hasBetterPathThan(first.Address)):
-		first.retire()
-		g.UpdateLoads()
-	case last.isCoveredBy([]*Link{first}):
-		first.retire()
-		g.appointStandbys([]*Link{first}, successor)
+		return g.promoteLast(first)
+	case !g.replaceStandby(last, first, successor):
+		return false
 	default:
+		first.retire()
+		g.appointed[1].isPromoted = true
+		g.UpdateLoads()
+		return true
+	}
+}
+
+// promoteLast retires first in favour of the other standby.
+func (g *Group) promoteLast(first *Link) (hasStarted bool) {
+	first.retire()
+	g.getLastLink().isPromoted = true
+	g.UpdateLoads()
+	return true
+}
+
+// replaceStandby appoints successor beside kept, in place of displaced unless that is kept. It does nothing if that would
+// release the only standby that reaches some client, or a working one for a successor that has not shown that it works.
+func (g *Group) replaceStandby(displaced, kept *Link, successor *registry.Node) (hasStarted bool) {
+	if displaced != kept && (!displaced.isCoveredBy([]*Link{kept}) || !g.verifySuccessor(successor)) {
 		return false
 	}
+	g.appointStandbys([]*Link{kept}, successor)
 	return true
 }
 
@@ -121,13 +144,20 @@ func (l *Link) isCoveredBy(others []*Link) bool {
 	})
 }
 
-// appointStandbys commits grants for nodes, which rank after kept. The other standbys
+// appointStandbys commits grants for nodes, which rank after kept unless canPrecede holds. The other standbys
 // are released only after that commit, so that they can still take over during a store outage.
 func (g *Group) appointStandbys(kept []*Link, nodes ...*registry.Node) {
 	g.appointed = append([]*Link{}, kept...)
 	for _, node := range nodes {
-		grant := g.source.GetWriter().IssueGrant(node.Address, node.Incarnation)
-		g.appointed = append(g.appointed, g.newLink(wire.Standby{Grant: grant, Zone: node.Zone, Candidates: node.Candidates}))
+		writer, index := g.source.GetWriter(), len(g.appointed)
+		issueGrant := writer.IssueGrant
+		if len(kept) == 1 && g.canPrecede(kept[0], node) {
+			issueGrant, index = writer.IssueReservedGrant, 0
+		} else if !g.peers.IsNear(node.Address) {
+			issueGrant = writer.IssueLastGrant
+		}
+		link := g.newLink(wire.Standby{Grant: issueGrant(node.Address, node.Incarnation), Zone: node.Zone, Candidates: node.Candidates})
+		link.isUnready, g.appointed = index < len(kept), slices.Insert(g.appointed, index, link)
 	}
 	var grants [wire.MaxStandbys]roster.Grant
 	for index, link := range g.appointed {

@@ -24,8 +24,11 @@ func (l *Link) isCutOffFromClients() bool {
 	if g.source.GetMove().Target == l || g.loop.Now().Sub(l.creationTime) < ProtectionTimeout {
 		return false
 	}
-	return !l.CanReachAnyClient() &&
-		slices.ContainsFunc(g.standbys, func(other *Link) bool { return other.IsLive() && other.CanReachAnyClient() })
+	return !l.CanReachAnyClient() && g.canReachAnyClient()
+}
+
+func (g *Group) canReachAnyClient() bool {
+	return slices.ContainsFunc(g.standbys, func(link *Link) bool { return link.IsLive() && link.CanReachAnyClient() })
 }
 
 // CanReachAnyClient reports whether the peer at address has a checked path in some room of this node.
@@ -44,6 +47,7 @@ func (s *Peers) CanReachAnyClient(address string) bool {
 // A record ends when the peer reaches a client, or detector.UnreliablePeriod after its last evidence.
 func (s *Peers) UpdateCutOffPeers() {
 	now := s.config.Loop.Now()
+	s.expireProofs()
 	for g := range s.groups.IterateValues() {
 		for _, link := range g.standbys {
 			if link.IsLive() && link.isCutOffFromClients() {
@@ -76,28 +80,42 @@ func (l *Link) hasBetterPathThan(address string) bool {
 }
 
 // cancelFailedReplacement keeps a retiring first standby whose successor has reached no client within RetirementTimeout.
-// The successor may have displaced a working second standby, so another peer then takes its rank.
 func (g *Group) cancelFailedReplacement() {
 	if len(g.standbys) < wire.MaxStandbys || g.appointed != nil {
 		return
 	}
-	peers, first, successor := g.peers, g.standbys[0], g.standbys[1]
-	if !first.IsLive() || first.Peer.Load.IsDraining {
-		return
-	}
-	if first.IsRetiring() && g.loop.Now().Sub(max(first.retirementTime, successor.creationTime)) > RetirementTimeout &&
-		first.hasBetterPathThan(successor.Address) {
+	first, successor := g.standbys[0], g.standbys[1]
+	if first.IsLive() && !first.Peer.Load.IsDraining && first.IsRetiring() && first.hasBetterPathThan(successor.Address) &&
+		g.loop.Now().Sub(max(first.retirementTime, successor.creationTime)) > RetirementTimeout {
 		g.logger.Warn("standby replacement cancelled, because the successor reaches no client",
 			"standby", first.Address, "successor", successor.Address)
-		first.retirementTime, successor.isFailedSuccessor = 0, true
+		first.retirementTime, successor.isPromoted = 0, false
 		g.UpdateLoads()
 		g.SendChanges()
 	}
-	if !successor.isFailedSuccessor || !peers.isCutOff(successor.Address) || g.GetReplaceableLink() != first ||
-		peers.config.IsDraining() || peers.config.HasStoreFailed() {
-		return
+}
+
+// findCutOffChange replaces a standby that reaches no client of this node, or at least lowers its rank.
+func (g *Group) findCutOffChange(first *Link) Change {
+	last := g.getLastLink()
+	cutOff, working := last, first
+	if g.peers.isCutOff(first.Address) {
+		cutOff, working = first, last
 	}
-	if node := peers.chooseStandby(peers.listSuccessors(), []wire.Standby{first.Standby}); node != nil {
-		g.appointStandbys([]*Link{first}, node)
+	if !g.peers.isCutOff(cutOff.Address) || !cutOff.isCutOffFromClients() {
+		return Change{}
+	}
+	node := g.peers.chooseStandby(g.peers.listSuccessors(), []wire.Standby{working.Standby})
+	switch {
+	case node != nil:
+		// That standby protects nobody, so its successor needs no proof.
+		return Change{ReasonCutOff, func() bool {
+			g.appointStandbys([]*Link{working}, node)
+			return true
+		}}
+	case cutOff == first:
+		return Change{ReasonCutOff, func() bool { return g.promoteLast(first) }}
+	default:
+		return Change{}
 	}
 }

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -70,7 +71,7 @@ func (p *DrainPlan) Advance(peers *Peers, state DrainState) (needsProbe bool) {
 	for g := range peers.groups.IterateValues() {
 		switch link := g.GetMoveTarget(); {
 		case link == nil || g.source.GetMove().IsPending:
-		case link.IsRetiring():
+		case link.IsRetiring() || g.IsAwaitingFirst():
 			isReplacing = true
 		// A replacement restarts ICE up to twice for each client.
 		case state.Age+2*time.Duration(len(link.paths))*state.RestartSpacing > replacementPeriod:
@@ -125,6 +126,9 @@ func (l *Link) findBetterDestination() *registry.Node {
 		return nil
 	}
 	best, bestShare := peers.ChooseDestination(func(peer *liveness.Peer) float64 {
+		if peer.Load.IsDegraded() {
+			return math.Inf(1)
+		}
 		return peers.getShareAfterDrain(peer, reservedCount)
 	})
 	if best != nil && peers.IsNear(best.Address) != isNear {

@@ -7,6 +7,7 @@
 // Invariants:
 //   - A standby is released only after the commit that drops its grant, or when its Group closes.
 //   - A standby that the committed header has dropped is sent no further state.
+//   - A working standby is displaced only by a peer that clients have just reached.
 //   - At most one appointment of a Group waits for the store.
 //   - The content of all rooms' messages to one peer stays within that peer's sendWindow.
 //   - A Replica never goes back to an older roster version.
@@ -19,6 +20,7 @@ import (
 	"slices"
 
 	"github.com/curvato/steadycall/internal/cluster/calls"
+	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/media/profile"
@@ -40,6 +42,8 @@ type Source interface {
 	GetMove() Move
 	// NewMessage returns a message with the fields that are the same for every standby.
 	NewMessage() *wire.Replication
+	// StartPathProbe has a few clients check node, which reports a success to Peers.HandleProbeSuccess.
+	StartPathProbe(node *registry.Node) (hasStarted bool)
 	// NeedsStandbys reports whether any state must outlast this node and the store.
 	NeedsStandbys() bool
 	// HasWaitingRestriction reports whether a mute or a removal waits for the standbys.
@@ -55,6 +59,8 @@ type Move struct {
 	Target *Link
 	// IsOptional means that a full target refuses it.
 	IsOptional bool
+	// Count counts the room's recent moves other than drains, with this one.
+	Count int
 	// Trial is nil unless the move is for a suspected fault of this node.
 	Trial *wire.Trial
 }
@@ -69,9 +75,6 @@ type Observer interface {
 
 // Group is the owner's set of standbys for one Source.
 type Group struct {
-	// IsRelocating means that the caller is choosing the first standby for a move, so that Rebalance must not.
-	IsRelocating bool
-
 	peers                *Peers
 	payloads             *Payloads
 	loop                 *eventloop.Loop

@@ -35,6 +35,7 @@ func (o *testOwner) GetMember(protocol.MemberID) *wire.MemberState { return nil 
 func (o *testOwner) GetReservedCount() int                         { return 1 }
 func (o *testOwner) GetMove() replication.Move                     { return replication.Move{} }
 func (o *testOwner) NewMessage() *wire.Replication                 { return &wire.Replication{Room: "room"} }
+func (o *testOwner) StartPathProbe(*registry.Node) bool            { return false }
 func (o *testOwner) NeedsStandbys() bool                           { return true }
 func (o *testOwner) HasWaitingRestriction() bool                   { return false }
 func (o *testOwner) HasStoredRestriction() bool                    { return false }
@@ -72,7 +73,7 @@ func newOwner(t *testing.T, zones ...string) *testOwner {
 		RequireNodes: func(int) {},
 		Loop:         loop, Monitor: o.monitor, Network: o, Self: self, ListNodes: func() []*registry.Node { return nodes },
 		Distances:      placement.NewDistances(""),
-		HasStoreFailed: isFalse, HasNoInput: isFalse, IsUnserved: isFalse, IsDraining: isFalse,
+		HasStoreFailed: isFalse, HasNoInput: isFalse, IsUnserved: isFalse,
 		WasStoreLate: isFalse, ProbeStore: func(done func(error)) { done(nil) },
 	})
 	peers.HandleRegistryChange()

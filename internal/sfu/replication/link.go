@@ -34,8 +34,10 @@ type Link struct {
 	creationTime        eventloop.Time
 	// retirementTime is when its replacement was first requested, or 0.
 	retirementTime eventloop.Time
-	// isFailedSuccessor means that it was to replace the first standby, and reached no client.
-	isFailedSuccessor bool
+	// isPromoted means that it is meant to rank first, even if it is far.
+	isPromoted bool
+	// isUnready means that it ranks before an older standby, and leaves a takeover to that one until it has checked its paths.
+	isUnready bool
 	// paths holds the standby's latest report on each client.
 	paths map[protocol.MemberID]*wire.StandbyPath
 	// checkedCount counts those that are checked. It spares CanReachAnyClient a scan of a room whose clients have gone.
@@ -202,6 +204,7 @@ func (l *Link) sendPage(maxBytes int) {
 	message, move := g.source.NewMessage(), g.source.GetMove()
 	message.Standby, message.Sequence, message.IsSnapshot = l.Grant, l.sequence, l.needsSnapshot
 	message.IsFirstRetiring = len(g.standbys) > 1 && g.standbys[0].IsRetiring()
+	message.IsFirstUnready = len(g.standbys) > 1 && g.standbys[0].isUnready
 	for _, other := range g.standbys {
 		if other != l && !other.HasFailed() && !other.IsDropped() && (move.Target != l || !other.isBeingDropped()) {
 			message.OtherStandby = new(other.Standby)
@@ -217,7 +220,7 @@ func (l *Link) sendPage(maxBytes int) {
 	}
 	message.IsPartial, l.isTransferring = !isCurrent, !isCurrent
 	if message.IsHandover = move.Target == l && isCurrent; message.IsHandover {
-		message.IsHandoverOptional, message.Trial = move.IsOptional, move.Trial
+		message.IsHandoverOptional, message.MoveCount, message.Trial = move.IsOptional, move.Count, move.Trial
 	}
 	message.IsAckOptional = message.IsPartial ||
 		l.ackedSequence >= l.snapshotSequence && len(l.waiters) == 0 && l.ackedVersion >= message.RosterVersion

@@ -54,8 +54,6 @@ type Config struct {
 	ProbeStore func(done func(error))
 	// HasNoInput reports whether this node hears no other process, and IsUnserved whether only others have a gateway.
 	HasNoInput, IsUnserved func() bool
-	// IsDraining reports whether this node is giving up its rooms.
-	IsDraining func() bool
 }
 
 // Peers is the bounded set of nodes among which this node chooses standbys.
@@ -70,7 +68,8 @@ type Peers struct {
 	remoteRegions map[string]string
 	// assignedCounts holds, by rank and address, the participants that each standby covers.
 	assignedCounts [wire.MaxStandbys]map[string]int
-	// windows is by address.
+	// windows and proofs are by address.
+	proofs  map[string]successorProof
 	windows sorted.Map[string, *sendWindow]
 	// cutOffExpiryTimes holds, by address, the peers that reach no client of this node.
 	cutOffExpiryTimes map[string]eventloop.Time
@@ -81,6 +80,7 @@ func NewPeers(config Config) *Peers {
 	return &Peers{
 		config: config, assignedCounts: [wire.MaxStandbys]map[string]int{{}, {}},
 		cutOffExpiryTimes: map[string]eventloop.Time{}, remoteRegions: map[string]string{},
+		proofs: map[string]successorProof{},
 	}
 }
 
@@ -199,7 +199,7 @@ func (s *Peers) canStandBy(candidate *registry.Node) bool {
 	return !peer.IsDown(detector.SuspicionTimeout/2) && peer.Incarnation == candidate.Incarnation && !peer.Load.IsDraining
 }
 
-// ChooseDestination returns the healthy candidate, of any zone, with the lowest finite getScore, or nil.
+// ChooseDestination returns the candidate, of any zone, with the lowest finite getScore, or nil.
 // It is in the nearest region that has one.
 func (s *Peers) ChooseDestination(getScore func(*liveness.Peer) float64) (best *registry.Node, bestScore float64) {
 	bestScore = math.Inf(1)
@@ -207,8 +207,7 @@ func (s *Peers) ChooseDestination(getScore func(*liveness.Peer) float64) (best *
 	for _, region := range s.ListRegions() {
 		for _, candidate := range successors {
 			peer := s.config.Monitor.GetPeer(candidate.Address)
-			if candidate.Region != region || !s.canStandBy(candidate) || peer.Load.IsDegraded() ||
-				peer.Load.IsStoreUnreachable {
+			if candidate.Region != region || !s.canStandBy(candidate) || peer.Load.IsStoreUnreachable {
 				continue
 			}
 			if score := getScore(peer); score < bestScore {
@@ -220,44 +219,6 @@ func (s *Peers) ChooseDestination(getScore func(*liveness.Peer) float64) (best *
 		}
 	}
 	return best, bestScore
-}
-
-// Rebalance makes the best peer the first standby of at most one room, if its present
-// one shares this node's zone, lacks capacity, or if the best is underloaded.
-// So the next failure fills a node that has returned empty. The rooms themselves
-// stay, because moving one costs its clients as much as a failure does.
-// reservedCount is the sum over the node's rooms.
-func (s *Peers) Rebalance(reservedCount int) {
-	if s.config.Monitor.IsStalling() || s.restoreRegions() {
-		return
-	}
-	best := s.chooseStandby(s.listSuccessors(), nil)
-	if best == nil || s.config.Monitor.GetPeer(best.Address).Load.IsDegraded() {
-		return
-	}
-	getScore := func(address, zone string, addedCount int, capacityShare float64) float64 {
-		load := s.config.Monitor.GetPeer(address).Load
-		load.Capacity = int(capacityShare * float64(load.Capacity))
-		// A stall or a silence usually passes, and a replacement would add to the overload behind it.
-		load.IsStalling, load.IsMediaSilent = false, false
-		return placement.ScoreStandby(load, s.assignedCounts[0][address]+addedCount, zone == s.config.Self.Zone) +
-			s.regions.ScoreRegion(s.GetRegion(address), false)
-	}
-	for g := range s.groups.IterateValues() {
-		first := g.GetReplaceableLink()
-		if first == nil || g.IsRelocating || first.isNeededInsteadOf(best) {
-			continue
-		}
-		successor := first.findUnreliableSuccessor()
-		firstScore := getScore(first.Address, first.Zone, -1, 1)
-		bestScore := getScore(best.Address, best.Zone, g.source.GetReservedCount(), maxSuccessorShare)
-		if successor == nil && placement.IsWorthReplacing(firstScore, bestScore, reservedCount) {
-			successor = best
-		}
-		if successor != nil && g.ReplaceFirstStandby(first, successor) {
-			return
-		}
-	}
 }
 
 // EstimateUnreplicatedShare returns what this node would inherit from one peer's rooms that have no standby yet.

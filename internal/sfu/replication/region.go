@@ -57,53 +57,62 @@ func (s *Peers) isMuchNearer(node *registry.Node, address string) bool {
 		!s.config.Monitor.GetPeer(node.Address).Load.IsDegraded()
 }
 
-// restoreRegions starts to give a room a near first standby and a far second one, if it lacks that and can have it.
-// A takeover leaves the far standby first, and a region's return finds both near. near and far may be nil.
-func (g *Group) restoreRegions(first *Link, near, far *registry.Node) (hasStarted bool) {
-	peers, last := g.peers, g.standbys[len(g.standbys)-1]
-	switch isFirstNear, isLastNear := peers.IsNear(first.Address), peers.IsNear(last.Address); {
+// findRegionChange gives a room a near first standby and a far second one, if it lacks that and can have it.
+// A region's loss can leave both far, and its return finds both near. near and far may be nil.
+func (g *Group) findRegionChange(first *Link, near, far *registry.Node) Change {
+	peers, last := g.peers, g.getLastLink()
+	var start func() bool
+	switch {
 	case first == last || !last.IsLive():
-	case !isFirstNear && isLastNear && !last.Peer.Load.IsDraining && !last.Peer.Load.HasMediaFault &&
+	case first.IsRemote() && !last.IsRemote() && !last.Peer.Load.IsDraining && !last.Peer.Load.HasMediaFault &&
 		!peers.isCutOff(last.Address):
-		first.retire()
-		g.UpdateLoads()
-		return true
-	case !isFirstNear && !isLastNear && near != nil:
-		return g.ReplaceFirstStandby(first, near)
-	case isFirstNear && far != nil && (isLastNear || peers.isMuchNearer(far, last.Address)) &&
-		last.isCoveredBy([]*Link{first}):
-		g.appointStandbys([]*Link{first}, far)
-		return true
+		start = func() bool { return g.promoteLast(first) }
+	case first.IsRemote() && last.IsRemote() && near != nil:
+		start = func() bool { return g.ReplaceFirstStandby(first, near) }
+	case !first.IsRemote() && far != nil && (!last.IsRemote() || peers.isMuchNearer(far, last.Address)):
+		start = func() bool { return g.replaceStandby(last, first, far) }
 	}
-	return false
+	if start == nil {
+		return Change{}
+	}
+	return Change{ReasonRegion, start}
 }
 
-// restoreRegions repairs the standbys of at most one room.
-func (s *Peers) restoreRegions() (hasStarted bool) {
-	if len(s.regions.Others) == 0 {
-		return false
+// checkRegion returns node if it is near or far as isNear says, and shows no present defect. Otherwise it returns nil.
+func (s *Peers) checkRegion(node *registry.Node, isNear bool) *registry.Node {
+	if node == nil || s.IsNear(node.Address) != isNear {
+		return nil
 	}
-	choose := func(isNear bool, earlier ...wire.Standby) *registry.Node {
-		node := s.chooseStandby(s.listSuccessors(), earlier)
-		if node == nil || s.IsNear(node.Address) != isNear {
-			return nil
-		}
-		// An unreliable node is better than none in its region, and any other defect usually passes.
-		if load := s.config.Monitor.GetPeer(node.Address).Load; load.HasMediaFault || load.IsStalling ||
-			load.IsMediaSilent || load.IsStoreUnreachable {
-			return nil
-		}
-		return node
+	// An unreliable node is better than none in its region, and any other defect usually passes.
+	if load := s.config.Monitor.GetPeer(node.Address).Load; load.HasMediaFault || load.IsStalling ||
+		load.IsMediaSilent || load.IsStoreUnreachable {
+		return nil
 	}
-	self := wire.Standby{Zone: s.config.Self.Zone}
-	self.Address = s.config.Self.Address
-	near, far := choose(true), choose(false, self)
-	for g := range s.groups.IterateValues() {
-		if first := g.GetReplaceableLink(); first != nil && !g.IsRelocating && g.restoreRegions(first, near, far) {
-			return true
-		}
+	return node
+}
+
+// canPrecede reports whether node can become the first standby while the far one keeps its grant.
+func (g *Group) canPrecede(far *Link, node *registry.Node) bool {
+	return far.IsRemote() && !far.isPromoted && g.peers.IsNear(node.Address) && g.source.GetWriter().CanIssueGrantBefore(far.Grant)
+}
+
+// IsAwaitingFirst reports whether a near standby is about to take the first rank from the far one.
+func (g *Group) IsAwaitingFirst() bool {
+	links := g.listStagedLinks()
+	return len(links) > 0 && links[0].isUnready && (g.appointed != nil || !links[0].IsLive() && !links[0].HasFailed())
+}
+
+// updateReadiness gives a first standby that is newer than the second its turn in a takeover.
+func (g *Group) updateReadiness() {
+	if len(g.standbys) == 0 || !g.standbys[0].isUnready {
+		return
 	}
-	return false
+	first, last := g.standbys[0], g.getLastLink()
+	isOverdue := g.loop.Now().Sub(first.creationTime) > RetirementTimeout && first.CanReachAnyClient()
+	if first == last || !last.IsLive() || isOverdue || last.isCoveredBy([]*Link{first}) {
+		first.isUnready = false
+		g.SendChanges()
+	}
 }
 
 // IsRemote reports whether the standby is in another region.

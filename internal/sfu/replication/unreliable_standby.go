@@ -1,20 +1,20 @@
 package replication
 
 import (
-	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/registry"
+	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/sfu/detector"
 )
 
-// describePeer returns the state of peer after this node's failure, with addedCount more participants.
-func (s *Peers) describePeer(peer *liveness.Peer, zone string, addedCount int) detector.StandbyPeer {
-	share := peer.Load.GetUsedShare(s.assignedCounts[0][peer.Address] + addedCount)
-	return detector.StandbyPeer{Load: peer.Load, IsInOwnersZone: zone == s.config.Self.Zone, Share: share}
+// describePeer returns the state of the peer at address after this node's failure, with addedCount more participants.
+func (s *Peers) describePeer(address, zone string, load wire.Load, addedCount int) detector.StandbyPeer {
+	share := load.GetUsedShare(s.assignedCounts[0][address] + addedCount)
+	return detector.StandbyPeer{Load: load, IsInOwnersZone: zone == s.config.Self.Zone, Share: share}
 }
 
 func (g *Group) describeSuccessor(candidate *registry.Node) detector.StandbyPeer {
-	return g.peers.describePeer(g.peers.config.Monitor.GetPeer(candidate.Address), candidate.Zone,
-		g.source.GetReservedCount())
+	load := g.peers.config.Monitor.GetPeer(candidate.Address).Load.GetSteady()
+	return g.peers.describePeer(candidate.Address, candidate.Zone, load, g.source.GetReservedCount())
 }
 
 // findUnreliableSuccessor returns the unreliable peer that should replace this first standby, or nil.
@@ -23,7 +23,7 @@ func (l *Link) findUnreliableSuccessor() *registry.Node {
 		return nil
 	}
 	peers := l.group.peers
-	first := peers.describePeer(l.Peer, l.Zone, 0)
+	first := peers.describePeer(l.Address, l.Zone, l.Peer.Load, 0)
 	return detector.FindUnreliableSuccessor(first, func(yield func(*registry.Node, detector.StandbyPeer) bool) {
 		for _, candidate := range peers.listSuccessors() {
 			if peers.canStandBy(candidate) && peers.IsNear(candidate.Address) &&
@@ -32,9 +32,4 @@ func (l *Link) findUnreliableSuccessor() *registry.Node {
 			}
 		}
 	})
-}
-
-func (l *Link) isNeededInsteadOf(other *registry.Node) bool {
-	return l.group.peers.describePeer(l.Peer, l.Zone, 0).IsNeededInsteadOf(l.group.describeSuccessor(other)) &&
-		!l.isCutOffFromClients()
 }

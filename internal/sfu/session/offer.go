@@ -38,7 +38,7 @@ func (s *Session) startGeneration(standbyEpochs []profile.Epoch, isNominationHel
 		Generation: previous.Generation + 1 + state.GenerationJump, IsNominationHeld: isNominationHeld,
 	}
 	state.ICE.LocalUsername, state.ICE.LocalPassword = ice.NewCredentials(s.config.Random)
-	state.StandbyEpochs = standbyEpochs
+	state.StandbyEpochs, s.probeCandidates = standbyEpochs, nil
 	state.GenerationJump, s.restartTime = 0, s.config.Loop.Now()
 	s.holdTimer.Stop()
 	if s.negotiator.superseded == nil {
@@ -91,9 +91,22 @@ func (s *Session) needsRestart() bool {
 	})
 }
 
-func (s *Session) restartICE(holdTimeout time.Duration) {
+// OfferProbe restarts ICE with candidates added to those of the standby with epoch, if the session is settled.
+// The client then checks a further node, and keeps both of its standbys.
+func (s *Session) OfferProbe(candidates []mediaplane.Candidate) (epoch profile.Epoch, isOffered bool) {
+	epochs := s.listStandbyEpochs()
+	if !s.isNominated || s.state.Replica == nil || s.state.ICE.RemoteUsername == "" || len(s.state.PreviousICE) > 0 ||
+		s.member.GetAttach() == nil || len(epochs) == 0 {
+		return 0, false
+	}
+	s.restartICE(holdTimeout, candidates...)
+	return epochs[0], true
+}
+
+func (s *Session) restartICE(holdTimeout time.Duration, probeCandidates ...mediaplane.Candidate) {
 	s.holdTimeout, s.pendingOffer = holdTimeout, nil
 	s.startGeneration(s.listStandbyEpochs(), true)
+	s.probeCandidates = probeCandidates
 	s.member.MarkChanged(true)
 	generation, isSent := s.state.ICE.Generation, false
 	sendOnce := func() {
@@ -123,7 +136,12 @@ func (s *Session) sendOffer() {
 		if !s.IsListed(standby.Epoch) {
 			continue
 		}
-		config.Nodes = append(config.Nodes, sdp.Node{Epoch: standby.Epoch, Candidates: standby.Candidates})
+		node := sdp.Node{Epoch: standby.Epoch, Candidates: standby.Candidates}
+		if len(config.Nodes) == 1 && len(s.probeCandidates) > 0 {
+			node.Candidates = slices.Concat(node.Candidates, s.probeCandidates)
+			node.Candidates = node.Candidates[:min(len(node.Candidates), ice.MaxCandidates)]
+		}
+		config.Nodes = append(config.Nodes, node)
 		for _, candidate := range standby.Candidates {
 			if standby.IsRemote && candidate.Protocol == ice.ProtocolUDP {
 				offer.SilenceAddresses = append(offer.SilenceAddresses, candidate.Address.String())

@@ -39,6 +39,8 @@ type Session struct {
 	clientAddress netip.Addr
 	// pendingOffer is the offer that has been sent and not answered.
 	pendingOffer *protocol.Offer
+	// probeCandidates are those that OfferProbe has added to the newest generation.
+	probeCandidates []mediaplane.Candidate
 	// partialAnswer is set from an answer to the first m-line of the first offer until the whole answer.
 	partialAnswer *sdp.Transport
 	restartTime   eventloop.Time
