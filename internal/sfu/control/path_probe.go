@@ -1,9 +1,10 @@
 package control
 
 import (
-	"fmt"
+	"slices"
 
 	"github.com/curvato/steadycall/internal/cluster/registry"
+	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/sfu/replication"
@@ -11,12 +12,19 @@ import (
 
 // A wire.PathProbe is a standby's session without keys, in a worker's room of its own that is never promoted.
 
-// pathProbes holds the probes that this node is answering.
+// firstProbeIndex exceeds the index of every section, so that a probe's room has the key of none.
+const firstProbeIndex = 1 << 30
+
+// pathProbe is one that this node is answering for the owner at address.
+type pathProbe struct {
+	address, username string
+	key               mediaplane.SessionKey
+}
+
+// pathProbes holds the open probes, and counts all.
 type pathProbes struct {
-	// keys is by the ICE username of the session, and addresses holds the owner that has asked, by the key's room.
-	keys      map[string]mediaplane.SessionKey
-	addresses map[mediaplane.RoomKey]string
-	lastID    uint64
+	open  []pathProbe
+	count int
 }
 
 // StartPathProbe implements replication.Source.
@@ -26,33 +34,37 @@ func (r replicatedRoom) StartPathProbe(node *registry.Node) bool {
 	})
 }
 
-func (n *Node) handlePathProbe(address string, probe *wire.PathProbe) {
-	probes, username := &n.pathProbes, probe.ICE.LocalUsername
-	key, isOpen := probes.keys[username]
-	if !isOpen {
-		if probes.lastID++; probes.keys == nil {
-			probes.keys, probes.addresses = map[string]mediaplane.SessionKey{}, map[mediaplane.RoomKey]string{}
-		}
-		// The name of a real room is valid UTF-8.
-		room := mediaplane.RoomKey{Name: fmt.Sprint("\xff", probes.lastID), Epoch: probe.Epoch}
-		key = mediaplane.SessionKey{Room: room, MemberID: probe.MemberID, SessionID: probe.SessionID}
-		probes.keys[username], probes.addresses[room] = key, address
+func (n *Node) handlePathProbe(address string, request *wire.PathProbe) {
+	probes := &n.pathProbes
+	isSame := func(probe pathProbe) bool { return probe.username == request.ICE.LocalUsername }
+	index := slices.IndexFunc(probes.open, isSame)
+	if index < 0 {
+		name, _ := schema.ParseSectionName(request.Room)
+		room := mediaplane.RoomKey{Name: schema.FormatSectionName(name, firstProbeIndex+probes.count), Epoch: request.Epoch}
+		key := mediaplane.SessionKey{Room: room, MemberID: request.MemberID, SessionID: request.SessionID}
+		index, probes.count = len(probes.open), probes.count+1
+		probes.open = append(probes.open, pathProbe{address, request.ICE.LocalUsername, key})
 		n.workers.SendCommand(mediaplane.OpenRoom{Room: room, IsStandby: true})
-		n.loop.RunAfter(replication.ProtectionTimeout, func() { n.closePathProbe(username) })
+		n.loop.RunAfter(replication.ProtectionTimeout, func() { n.closePathProbes(isSame) })
 	}
-	n.workers.SendCommand(mediaplane.PutSession{Key: key, ICE: []mediaplane.ICEGeneration{probe.ICE}})
+	n.workers.SendCommand(mediaplane.PutSession{Key: probes.open[index].key, ICE: []mediaplane.ICEGeneration{request.ICE}})
 }
 
-func (n *Node) closePathProbe(username string) {
-	if key, isOpen := n.pathProbes.keys[username]; isOpen {
-		delete(n.pathProbes.keys, username)
-		delete(n.pathProbes.addresses, key.Room)
-		n.workers.SendCommand(mediaplane.CloseRoom{Room: key.Room})
-	}
+func (n *Node) closePathProbes(isSelected func(pathProbe) bool) {
+	n.pathProbes.open = slices.DeleteFunc(n.pathProbes.open, func(probe pathProbe) bool {
+		if isSelected(probe) {
+			n.workers.SendCommand(mediaplane.CloseRoom{Room: probe.key.Room})
+		}
+		return isSelected(probe)
+	})
 }
 
+// handleProbedPath ends an owner's probes at the first success, since the same clients may get real sessions next.
 func (n *Node) handleProbedPath(event mediaplane.PathChanged) {
-	if address := n.pathProbes.addresses[event.Key.Room]; address != "" && event.State == mediaplane.PathChecked {
+	index := slices.IndexFunc(n.pathProbes.open, func(probe pathProbe) bool { return probe.key == event.Key })
+	if index >= 0 && event.State == mediaplane.PathChecked {
+		address := n.pathProbes.open[index].address
+		n.closePathProbes(func(probe pathProbe) bool { return probe.address == address })
 		n.send(address, &wire.Envelope{IsPathProbeAnswered: true})
 	}
 }

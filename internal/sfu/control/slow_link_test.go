@@ -93,3 +93,28 @@ func TestSnapshotsOfManyRoomsDelayNoHeartbeatOnSlowLinks(t *testing.T) {
 	checkTakeoverCount(t, c, uint64(roomCount))
 	checkSessionCount(t, clients, 1)
 }
+
+func TestLinksWithLongDelaysCauseNoEndlessReplacements(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{NodeCount: 8})
+	clients := startPairs(c, "call-", 40)
+	c.Loop.RunFor(5 * time.Second)
+	// Each queue between two nodes fills for 2 s and drains for 2 s, out of step with the others.
+	c.GetExtraDelay = func(source, target *process) time.Duration {
+		if source.Node == nil || target.Node == nil {
+			return 0
+		}
+		const period = 4 * time.Second
+		offset := time.Duration(7*slices.Index(c.Nodes, source)+3*slices.Index(c.Nodes, target)) * 330 * time.Millisecond
+		return ((time.Duration(c.Loop.Now())+offset)%period - period/2).Abs() * 3 / 10
+	}
+	c.Loop.RunFor(10 * time.Second)
+	drops := standbyDrops{}
+	c.ObserveEnvelope = drops.observeEnvelope
+	checkMediaHolds(t, c, time.Minute, clients, nil)
+	if len(drops) > 0 {
+		t.Errorf("standbys dropped after the first 10 s: %v, expected none", drops)
+	}
+	checkTakeoverCount(t, c, 0)
+	checkSessionCount(t, clients, 1)
+}

@@ -73,9 +73,9 @@ func TestSlowStoreMovesNoCall(t *testing.T) {
 	clients := startPairs(c, "call-", 30)
 	c.Loop.RunFor(3 * time.Second)
 	moveCounts, random := countMoves(c), rand.New(rand.NewPCG(1, 1))
-	// Three of four transactions time out.
+	// Seven of eight transactions time out.
 	c.GetStoreDelay = func(*process, store.Transaction) time.Duration {
-		return time.Duration(random.Int64N(int64(2 * time.Second)))
+		return time.Duration(random.Int64N(int64(4 * time.Second)))
 	}
 	for index := range 120 {
 		c.NewClient(fmt.Sprint("meeting-", index)).Start()

@@ -130,7 +130,7 @@ func (r *Replica) getSuccessionDelay() time.Duration {
 	if first := monitor.GetPeer(r.otherStandby.Address); first != nil && r.watch.hasFailedWithOwner(first) {
 		return successionDelay
 	}
-	delay := successionDelay + 2*monitor.GetMaxRoundTrip()
+	delay := successionDelay + 2*monitor.GetMaxRoundTrip() + time.Duration(r.watch.replicas.GetCount()/promotionBatchSize)*promotionBatchTime
 	if r.clients.CountCheckableClients() == 0 && r.clients.HasOpenSession() {
 		// No client knows this standby yet, so a takeover from a first one that is merely slow would make all rejoin.
 		delay += dampedTimeout

@@ -28,6 +28,9 @@ const (
 	// successionDelay is how long the second standby waits for the first to take over. It adds to the gap
 	// when both the owner and the first have failed. With a shorter one, a busy first standby would cause two moves.
 	successionDelay = 150 * time.Millisecond
+	// A first standby announces its takeovers only after it has made all. The second allows promotionBatchTime for
+	// each promotionBatchSize rooms that it backs for the same owner.
+	promotionBatchSize, promotionBatchTime = 100, 25 * time.Millisecond
 	// snapshotRoundTrips of TCP's slow start carry about 200 KB. With fewer, both standbys take
 	// over a large room that follows a small one.
 	snapshotRoundTrips = 4

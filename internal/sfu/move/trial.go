@@ -87,7 +87,7 @@ func (r *Room) endTrial(isHandedOver bool) {
 	if trial == nil {
 		return
 	}
-	if !isHandedOver {
+	if r.move.trial = nil; !isHandedOver {
 		p.trials[trial.Fault].pendingCount--
 		r.trialRetryTime, r.trialRequestTime = p.Loop.Now().Add(abortedTrialDelay), 0
 		return

@@ -24,7 +24,9 @@ func (g *Group) CheckStandbys() {
 			if !link.hasExited() {
 				g.lossTime = max(g.lossTime, link.Peer.AnsweredTime)
 			}
-			link.releaseWaiters()
+			if link.releaseWaiters(); link.isReturnAwaited() {
+				kept = append(kept, link)
+			}
 			continue
 		}
 		if link.Peer.Load.IsDraining {

@@ -68,6 +68,7 @@ type Peers struct {
 	remoteRegions map[string]string
 	// assignedCounts holds, by rank and address, the participants that each standby covers.
 	assignedCounts [wire.MaxStandbys]map[string]int
+	flapping       flappingHistory
 	// windows and proofs are by address.
 	proofs  map[string]successorProof
 	windows sorted.Map[string, *sendWindow]
@@ -154,6 +155,7 @@ func (s *Peers) UpdateWatches(duties Duties) {
 		}
 	}
 	s.maintainWindows()
+	s.updateFlapping()
 }
 
 // watchStandby keeps the shorter heartbeat interval of a peer for which this node stands by.

@@ -26,7 +26,7 @@ func (s *Section) StartPathProbe(candidates []mediaplane.Candidate, send func(*w
 		count++
 		current, generation, endTime := m.getSession(), m.state.Session.ICE.Generation, s.loop.Now().Add(replication.ProtectionTimeout)
 		sendCredentials := func() {
-			send(&wire.PathProbe{Epoch: epoch, MemberID: m.state.Record.ID, SessionID: m.state.Session.ID, ICE: m.state.Session.ICE})
+			send(&wire.PathProbe{Room: s.key.Name, Epoch: epoch, MemberID: m.state.Record.ID, SessionID: m.state.Session.ID, ICE: m.state.Session.ICE})
 		}
 		var awaitAnswer func()
 		awaitAnswer = func() {

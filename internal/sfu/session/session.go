@@ -20,6 +20,8 @@ const (
 	moveTimeout = 10 * time.Second
 	// stalledHandshakeTime covers the retransmissions of a DTLS flight in its first second.
 	stalledHandshakeTime = 2 * time.Second
+	// A handshake takes as many round trips as the checks before it, so a slow client gets stalledHandshakeFactor times those.
+	stalledHandshakeFactor = 3
 	// strayAudioTimeout covers two packets of a silent microphone.
 	strayAudioTimeout = time.Second
 )
@@ -50,6 +52,8 @@ type Session struct {
 	isQueued bool
 	// isNominated means that the client has ever acknowledged this node's nomination.
 	isNominated, isPathAlive bool
+	// nominationDelay is how long after startTime that was.
+	nominationDelay time.Duration
 	// hasInput means that its media has reached this node, which may be well after that.
 	hasInput bool
 	// isOffline means that it has stopped sending.
@@ -164,7 +168,9 @@ func (s *Session) HandlePathChange(event mediaplane.PathChanged) {
 			s.AwaitMove()
 		}
 	case mediaplane.PathNominated:
-		s.isNominated = true
+		if !s.isNominated {
+			s.isNominated, s.nominationDelay = true, s.config.Loop.Now().Sub(s.startTime)
+		}
 		s.moveTimer.Stop()
 		isObsolete := func(previous mediaplane.ICEGeneration) bool { return previous.Generation < event.Generation }
 		if kept := slices.DeleteFunc(slices.Clone(s.state.PreviousICE), isObsolete); len(kept) < len(s.state.PreviousICE) {

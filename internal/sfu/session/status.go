@@ -58,7 +58,8 @@ func (s *Session) IsConnecting() bool {
 // IsHandshakeStalled reports whether the session's checks succeed, and its DTLS handshake, whose packets are larger,
 // does not.
 func (s *Session) IsHandshakeStalled() bool {
-	return s.isNominated && s.state.Replica == nil && s.config.Loop.Now().Sub(s.startTime) >= stalledHandshakeTime
+	return s.isNominated && s.state.Replica == nil &&
+		s.config.Loop.Now().Sub(s.startTime) >= max(stalledHandshakeTime, stalledHandshakeFactor*s.nominationDelay)
 }
 
 // IsRestartCheckedOnlyByStandby reports whether a rejoining client has answered a standby's check of its ICE restart,
