@@ -105,6 +105,7 @@ func New(config Config) *Gateway {
 	g.regions.distances = placement.NewDistances(config.Region)
 	g.unauthenticated.Limit = max(minUnauthenticatedLimit, config.MaxConnections/4)
 	g.monitor = liveness.New(g.loop, config.Network, g.checkLinks)
+	g.monitor.Region = config.Region
 	g.silenceTimer = g.loop.NewTimer(g.reportSilentRooms)
 	g.openStore()
 	g.registry = registry.Watch(g.store, config.Logger, g.handleRegistryChange)

@@ -26,8 +26,9 @@ const (
 
 // Monitor sends heartbeats to the peers that it watches, and acts as a witness for others.
 type Monitor struct {
-	// IsSaturated is sent in each heartbeat.
+	// IsSaturated and Region are sent in each heartbeat.
 	IsSaturated bool
+	Region      string
 	// Responder follows the ticks. A node also reports the probes of its workers to it.
 	Responder Responder
 
@@ -200,7 +201,7 @@ func (p *Peer) SendHeartbeat() {
 	p.unanswered = append(p.unanswered, sent)
 	p.monitor.network.Send(p.Address, &wire.Envelope{Heartbeat: &wire.Heartbeat{
 		SendTime: p.sendTime, LinkID: p.LinkID, DataShare: p.DataShare, IsSaturated: p.monitor.IsSaturated,
-		ExitIncarnation: p.monitor.exitIncarnation,
+		ExitIncarnation: p.monitor.exitIncarnation, Region: p.monitor.Region,
 	}, RelayProbe: p.RelayProbe})
 	p.RelayProbe = nil
 }

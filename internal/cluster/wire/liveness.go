@@ -18,8 +18,9 @@ type Heartbeat struct {
 	IsSaturated bool
 	// ExitIncarnation is that of a node that has drained and is about to exit, and otherwise 0.
 	ExitIncarnation uint64
-	// DataShare is set by a gateway.
+	// DataShare and Region are set by a gateway.
 	DataShare DataShare
+	Region    string
 }
 
 // HeartbeatReply is sent only while the node's media workers run.

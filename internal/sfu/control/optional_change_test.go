@@ -159,3 +159,26 @@ func TestChangesEndAfterARestartOfAllNodes(t *testing.T) {
 	}
 	waitForMedia(t, c, time.Second, clients)
 }
+
+// Most random sets of witnesses have no gateway of the owner's region.
+func TestCrashAmongManyDistantGatewaysKeepsRoomsInTheirRegion(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{
+		Regions: regionNames, NodeCount: 12, GatewayCount: 12, ZoneCount: 2, RegionRoundTrips: regionRoundTrips,
+	})
+	c.Loop.RunFor(5 * time.Second)
+	for _, gateway := range c.Gateways[3:] {
+		if gateway.Region == "in" {
+			gateway.Kill()
+		}
+	}
+	rooms := openRegionalRooms(c, "in", 12)
+	crashed := c.ListRegionProcesses("in")[0]
+	crashed.Kill()
+	c.Loop.RunFor(50 * time.Millisecond)
+	for _, name := range rooms {
+		if owners := c.ListOwners(name); len(owners) != 1 || owners[0].Region != "in" {
+			t.Errorf("room %s has %d owners 50 ms after the crash, expected 1 in its region", name, len(owners))
+		}
+	}
+}

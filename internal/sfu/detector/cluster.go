@@ -22,7 +22,7 @@ type Registry interface {
 
 // Gateway is the state of this node's link to one gateway.
 type Gateway struct {
-	Address string
+	Address, Region string
 	// HasExited means that the connection closed sooner than a silence would have closed it.
 	IsBroken, HasExited bool
 	// ReceiveTime is that of its latest message, on the running clock.

@@ -23,10 +23,12 @@ func (w *OwnerWatch) askWitnesses() {
 	c := w.cluster
 	w.inquiryTime = c.Loop.Now()
 	w.suspicionTime = cmp.Or(w.suspicionTime, w.inquiryTime)
-	var gateways, nearPeers, thirdZonePeers, regionPeers []string
+	var gateways, nearGateways, nearPeers, thirdZonePeers, regionPeers []string
 	for _, gateway := range c.ListGateways() {
 		if !gateway.IsBroken && c.Monitor.GetRunningTime().Sub(gateway.ReceiveTime) < EvidenceLifetime {
-			gateways = append(gateways, gateway.Address)
+			if gateways = append(gateways, gateway.Address); gateway.Region == c.Region {
+				nearGateways = append(nearGateways, gateway.Address)
+			}
 		}
 	}
 	for _, peer := range c.Monitor.ListPeers() {
@@ -47,9 +49,11 @@ func (w *OwnerWatch) askWitnesses() {
 		}
 	}
 	envelope := &wire.Envelope{WitnessRequest: &wire.WitnessRequest{Address: w.peer.Address, RequestTime: w.inquiryTime}}
+	var asked []string
 	askRandom := func(addresses []string, count int) {
 		for _, index := range c.Random.Perm(len(addresses))[:min(len(addresses), count)] {
 			c.Network.Send(addresses[index], envelope)
+			asked = append(asked, addresses[index])
 			// A distant witness shows that its zone is reachable a round trip before its verdict.
 			if peer := c.Monitor.GetPeer(addresses[index]); peer != nil && peer.RoundTrip > 0 {
 				peer.SendHeartbeat()
@@ -57,6 +61,10 @@ func (w *OwnerWatch) askWitnesses() {
 		}
 	}
 	askRandom(gateways, gatewayWitnessCount)
+	// With only distant witnesses, a near standby would be no sooner than the far one, and both would take over.
+	if !slices.ContainsFunc(asked, func(address string) bool { return slices.Contains(nearGateways, address) }) {
+		askRandom(nearGateways, 1)
+	}
 	askRandom(nearPeers, witnessCount)
 	askRandom(thirdZonePeers, witnessCount)
 	askRandom(regionPeers, witnessCount)

@@ -60,8 +60,9 @@ type Link struct {
 	isBroken bool
 	// hasExited means that the connection closed sooner than a silence would have closed it.
 	hasExited bool
-	// isSaturated is from the latest heartbeat.
+	// isSaturated and region are from the latest heartbeat.
 	isSaturated bool
+	region      string
 	// reportedVersions holds the roster versions that the gateway has been told, by room. It is nil before the first reply.
 	reportedVersions map[string]uint64
 	// snapshotID is that of the roster snapshot which the gateway holds, or 0.
@@ -95,7 +96,7 @@ func (s *Links) Open(address string, linkID uint64) *Link {
 // HandleHeartbeat is Open for a heartbeat with a link ID.
 func (s *Links) HandleHeartbeat(address string, heartbeat *wire.Heartbeat) *Link {
 	link := s.Open(address, heartbeat.LinkID)
-	link.isSaturated = heartbeat.IsSaturated
+	link.isSaturated, link.region = heartbeat.IsSaturated, heartbeat.Region
 	return link
 }
 
@@ -105,6 +106,7 @@ func (s *Links) Describe() []detector.Gateway {
 	for l := range s.links.IterateValues() {
 		gateways = append(gateways, detector.Gateway{
 			Address: l.address, IsBroken: l.isBroken, HasExited: l.hasExited, ReceiveTime: l.receiveTime, Verdicts: &l.Verdicts,
+			Region: l.region,
 		})
 	}
 	return gateways
