@@ -158,13 +158,12 @@ func (s *Peers) UpdateWatches(duties Duties) {
 	s.updateFlapping()
 }
 
-// watchStandby keeps the shorter heartbeat interval of a peer for which this node stands by.
+// watchStandby leaves the interval of a watched peer to UpdateWatches, since this node may also stand by for that peer.
 func (s *Peers) watchStandby(address string) *liveness.Peer {
-	interval := standbyHeartbeatInterval
 	if peer := s.config.Monitor.GetPeer(address); peer != nil {
-		interval = min(interval, peer.Interval)
+		return peer
 	}
-	return s.config.Monitor.Watch(address, interval, 0)
+	return s.config.Monitor.Watch(address, standbyHeartbeatInterval, 0)
 }
 
 // chooseStandby returns the best live one of candidates for the rank after the standbys in earlier, or nil.
