@@ -106,7 +106,7 @@ func (w *OwnerWatch) hasClientReport() bool {
 // since the owner fell silent.
 func (w *OwnerWatch) isLostWithRegion(address string) bool {
 	region := w.getRegion()
-	return region != w.cluster.Region && w.cluster.getRegion(address) == region &&
+	return region != w.cluster.Region && w.cluster.getRegion(address) == region && !w.isRecent(w.regionVerdictTime) &&
 		!slices.ContainsFunc(w.cluster.listRegionPeers(region), func(peer *liveness.Peer) bool {
 			return peer.AnsweredTime >= min(w.peer.GetSilenceStart(), w.suspicionTime)
 		})
