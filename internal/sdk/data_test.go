@@ -245,3 +245,13 @@ func TestBacklogWaitsForEchoesSoThatOtherRequestsPassIt(t *testing.T) {
 	f.receive(newEcho(1))
 	expectEqual(t, "transmissions after one", 3, len(getSent(f, getData)))
 }
+
+func TestClientDialsAgainOnlyIfItsMessageHasNotReachedTheGateway(t *testing.T) {
+	for inputAgeMillis, expectedCount := range map[int64]int{2400: 1, 2600: 2} {
+		f := newJoinedFixture(t)
+		f.sendTexts("a")
+		f.loop.RunFor(2500 * time.Millisecond)
+		f.receive(protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{IsOwnerAlive: true, InputAgeMillis: inputAgeMillis}})
+		expectEqual(t, fmt.Sprint("connections at an input age of ", inputAgeMillis), expectedCount, len(f.connections))
+	}
+}

@@ -198,3 +198,15 @@ test('after a demotion, a stored message resolves and only the others are forbid
   sockets[0].receive({ dataRefusal: { sequence: 2, error: { code: 'forbidden', message: 'no right' } } });
   assert.deepEqual(await Promise.all(outcomes), ['resolved', 'forbidden', 'forbidden']);
 });
+
+test('the client dials again only if its message has not reached the gateway', (context) => {
+  const { membership, sockets } = startJoin(context);
+  sockets[0].receive(JOINED_AS_SENDER);
+  void membership.data.sendData({ text: 'a' });
+  context.mock.timers.tick(2500);
+  sockets[0].receive({ heartbeat: { rosterVersion: 1, inputAgeMs: 2400 } });
+  assert.equal(sockets.length, 1);
+  Reflect.set(sockets[0], 'readyState', 1);
+  sockets[0].receive({ heartbeat: { rosterVersion: 1, inputAgeMs: 2600 } });
+  assert.equal(sockets.length, 2);
+});

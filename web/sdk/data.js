@@ -17,6 +17,9 @@ const BURST_UNITS = 100;
  * A larger window keeps the rate of a backlog over a longer round trip.
  */
 const WINDOW_BYTES = 24 << 10;
+/** A message of up to SHORT_TEXT_BYTES may take this long to reach the gateway before the client dials another. */
+const UPLINK_TIMEOUT_MS = 2000;
+const SHORT_TEXT_BYTES = 4 << 10;
 /** This exceeds the messages that the server API can send during the servers' retention. */
 const MAX_SERVER_REQUEST_COUNT = 4096;
 
@@ -89,7 +92,11 @@ export class DataExchange {
   #refillTime = 0;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #pacingTimer;
-  /** @type {Map<number, {data: Data, cost: number, byteCount: number, resolve: () => void, reject: (error: Error) => void}>} */
+  /**
+   * sendTime is that of the latest transmission.
+   * @type {Map<number, {data: Data, cost: number, byteCount: number, sendTime: number, resolve: () => void,
+   *   reject: (error: Error) => void}>}
+   */
   #pendingBySequence = new Map();
   /** @type {Map<number, number>} */
   #lastSequenceBySender = new Map();
@@ -127,6 +134,7 @@ export class DataExchange {
         data,
         cost,
         byteCount: countBytes(data.text),
+        sendTime: Infinity,
         resolve,
         reject,
       });
@@ -176,6 +184,18 @@ export class DataExchange {
       this.#send({ data: { sequence: this.#maxSentSequence, text: '', query: true } });
   }
 
+  /**
+   * TCP can back off for many seconds in one direction, while heartbeats still arrive. A missing echo alone does not
+   * show that, since the message may wait for the store.
+   * @param {number} inputAgeMs That of a heartbeat.
+   */
+  isUplinkStalled(inputAgeMs) {
+    const [first] = this.#pendingBySequence.values();
+    if (!first || first.data.sequence > this.#lastSentSequence || first.byteCount > SHORT_TEXT_BYTES) return false;
+    const ageMs = performance.now() - first.sendTime;
+    return ageMs >= UPLINK_TIMEOUT_MS && inputAgeMs > ageMs;
+  }
+
   resendPending() {
     this.#lastSentSequence = 0;
     this.queryPending();
@@ -187,7 +207,8 @@ export class DataExchange {
     clearTimeout(this.#pacingTimer);
     const [firstPending] = this.#pendingBySequence.keys();
     let unacknowledgedBytes = 0;
-    for (const { data, cost, byteCount } of this.#pendingBySequence.values()) {
+    for (const pending of this.#pendingBySequence.values()) {
+      const { data, cost, byteCount } = pending;
       if (!this.#hasRight || unacknowledgedBytes >= WINDOW_BYTES) return;
       unacknowledgedBytes += byteCount;
       if (data.sequence <= this.#lastSentSequence) continue;
@@ -199,6 +220,7 @@ export class DataExchange {
       }
       this.#refillTime = Math.max(this.#refillTime, now) + cost * UNIT_INTERVAL_MS;
       this.#lastSentSequence = data.sequence;
+      pending.sendTime = now;
       if (data.sequence === firstPending)
         this.#refusableSequence = data.sequence > this.#maxSentSequence ? data.sequence : 0;
       this.#maxSentSequence = Math.max(this.#maxSentSequence, data.sequence);

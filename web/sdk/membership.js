@@ -178,6 +178,7 @@ export class Membership {
       this.#applyMutes();
     }
     if (heartbeat && this.memberId) this.#roster.handleHeartbeat(heartbeat.rosterVersion);
+    if (heartbeat && this.data.isUplinkStalled(heartbeat.inputAgeMs ?? 0)) this.signalling.dialIfDue();
     if (data) this.#handleData(data);
     if (dataGap) {
       this.#dataIndex = dataGap.index;

@@ -67,7 +67,10 @@ export const BEACON_STREAM_ID = 'beacon';
 /** @typedef {{memberId: number, source: VideoSource, slot: number, fallbackSlot?: number, paused?: PauseReason}} TileState */
 /** @typedef {{active: boolean, maxBitrate?: number}} Encoding */
 /** @typedef {Record<VideoSource, Encoding[] | null> & {fallback?: Encoding, needsVp8?: boolean}} Encodings */
-/** @typedef {{rosterVersion: number, ownerAlive?: boolean, ownerNew?: boolean, storeDown?: boolean}} Heartbeat */
+/**
+ * @typedef {{rosterVersion: number, ownerAlive?: boolean, ownerNew?: boolean, storeDown?: boolean,
+ *   inputAgeMs?: number}} Heartbeat
+ */
 /** @typedef {{epoch: number, addresses: string[]}} Standby */
 /** @typedef {Standby & {sdp: string}} StandbyOffer */
 /** @typedef {{standby?: Standby, secondStandby?: Standby, silenceAddresses?: string[]}} Standbys */

@@ -323,7 +323,7 @@ export class Signalling {
       const now = performance.now();
       if (!this.isJoined || now - this.#updateTime >= SILENCE_TIMEOUT_MS) return;
       const timeoutMs = Math.min(Math.max(this.#attachDurationMs, PROBE_INTERVAL_MS), REPLY_TIMEOUT_MS);
-      if (now - this.#unansweredTime >= timeoutMs) this.#dialIfDue();
+      if (now - this.#unansweredTime >= timeoutMs) this.dialIfDue();
       // A ping from here would displace a report of silence.
       if (now - this.#silenceReportTime >= PROBE_INTERVAL_MS) this.probeGateway(false, false);
       this.#watchUpdate();
@@ -378,14 +378,14 @@ export class Signalling {
     if (mediaSilent) this.#silenceReportTime = now;
     const isTransferring = hasMedia && this.isJoined && now < this.#transferEndTime;
     const isOverdue = !this.reachesOwner || (mediaSilent && now - this.#unansweredTime >= SILENT_REPLY_TIMEOUT_MS);
-    if (needsOwner && isOverdue && !isTransferring) this.#dialIfDue();
+    if (needsOwner && isOverdue && !isTransferring) this.dialIfDue();
     if (now - this.#probeTime < PROBE_INTERVAL_MS) return;
     this.#probeTime = now;
     this.#unansweredTime = Math.min(this.#unansweredTime, now);
     this.#sendToAll({ ping: { mediaSilent } });
   }
 
-  #dialIfDue() {
+  dialIfDue() {
     const now = performance.now();
     const waitingCount = this.#connections.filter(
       (other) => other.hasMessage && other !== this.#joinedConnection,
