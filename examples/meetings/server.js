@@ -93,8 +93,8 @@ application.get('/attendance', (request, response) => {
     Array.from(eventsByIdentity.values(), ({ room, member, reason, call }) => ({
       room,
       name: member?.name,
-      state: reason ? 'left' : member?.waiting ? 'waiting' : 'present',
-      findings: call?.findings,
+      state: member?.waiting ? (reason ? 'not admitted' : 'waiting') : reason ? 'left' : 'present',
+      findings: member?.waiting ? undefined : call?.findings,
     })),
   );
 });

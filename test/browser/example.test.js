@@ -55,8 +55,14 @@ test('the example application, from its tokens to its webhooks', async (context)
     });
 
   await joinRoom('Cyd', 'wrong', "The host's password is wrong.");
+  const stranger = await joinRoom('Dee', '', 'Waiting for a host.');
+  await waitForAttendance('Dee waiting');
+  // Without a leave at `pagehide`, the member would end by its timeout.
+  await stranger.evaluate(() => dispatchEvent(new Event('pagehide')));
+  await stranger.waitForSelector('#status::-p-text(The call has ended: requested)');
+  await waitForAttendance('Dee not admitted');
   const guest = await joinRoom(GUEST_NAME, '', 'Waiting for a host.');
-  await waitForAttendance(`${GUEST_NAME} waiting`);
+  await waitForAttendance(`Dee not admitted, ${GUEST_NAME} waiting`);
 
   const host = await joinRoom('Ada', PASSWORD, 'In the call.');
   const admitButton = await host.waitForSelector('#guests button');
@@ -65,7 +71,9 @@ test('the example application, from its tokens to its webhooks', async (context)
   for (const page of [host, guest]) await page.waitForFunction(() => document.querySelector('video')?.videoWidth);
 
   await guest.click('#leave');
-  await waitForAttendance(`${GUEST_NAME} left, Ada present`);
+  await waitForAttendance(`Dee not admitted, ${GUEST_NAME} left, Ada present`);
+  const headers = { Authorization: `Bearer ${PASSWORD}` };
+  assert.equal((await (await fetch(`${url}/attendance`, { headers })).json())[0].findings, undefined);
   assert.equal((await fetch(`${url}/attendance`)).status, 401);
   assert.equal((await fetch(`${url}/webhook`, { method: 'POST', body: '{}' })).status, 401);
 });

@@ -3,9 +3,26 @@
 /** @import { RemoteParticipant, Room } from '../sdk/index.js' */
 /** @import { ReportResult } from './host.js' */
 import { cloneTemplate, getElement, setText, setVisible } from './dom.js';
+import { readLabel, renderNames } from './names.js';
 
 /** Spaces the requests for the list, of which each costs the room a write. */
 const REFRESH_DELAY_MS = 500;
+
+/**
+ * Gives `viewer` all that speaking needs, and lowers the hand that has asked for it.
+ * @param {Room} room
+ * @param {RemoteParticipant} viewer As it was listed, so the room has the current block and hand.
+ */
+async function promoteViewer(room, viewer) {
+  const result = await room.promoteParticipant(viewer, ['publish']);
+  const current = room.remoteParticipants.get(viewer.id) ?? viewer;
+  const isBlocked = [...current.blockedSources, ...room.roomState.blockedSources].includes('microphone');
+  await Promise.all([
+    isBlocked && room.setSourcesBlocked(viewer, false),
+    current.isHandRaised && room.setHandRaised(false, viewer),
+  ]);
+  return result;
+}
 
 /**
  * @param {Room} room
@@ -26,13 +43,11 @@ export function bindAudienceList(room, reportResult) {
   /** @param {RemoteParticipant} viewer */
   const createRow = (viewer) => {
     const row = cloneTemplate('#viewer-template');
-    setText('bdi', viewer.name, row);
-    row.title = viewer.identity;
     getElement('.promote', HTMLButtonElement, row).onclick = () =>
-      reportResult(room.promoteParticipant(viewer, ['publish']), `${viewer.name} may speak.`);
+      reportResult(promoteViewer(room, viewer), `${readLabel(row)} may speak.`);
     getElement('.remove', HTMLButtonElement, row).onclick = () => {
-      if (confirm(`Remove ${viewer.name}? Their link will no longer work.`))
-        reportResult(room.removeParticipant(viewer), `${viewer.name} was removed.`);
+      if (confirm(`Remove ${readLabel(row)}? Their link will no longer work.`))
+        reportResult(room.removeParticipant(viewer), `${readLabel(row)} was removed.`);
     };
     return row;
   };
@@ -47,6 +62,7 @@ export function bindAudienceList(room, reportResult) {
       setVisible('.hand', page.participants[index]?.isHandRaised ?? false, row);
       if (list.children[index] !== row) list.insertBefore(row, list.children[index] ?? null);
     }
+    renderNames([...listed.values()].map((row, index) => [page.participants[index], row]));
     [rows, next] = [listed, page.next];
     nextButton.textContent = next > 0 ? 'Next page' : 'First page';
     nextButton.hidden = next === 0 && after === 0;
@@ -75,6 +91,8 @@ export function bindAudienceList(room, reportResult) {
     setVisible('#audience', count > 0);
     setText('#audience-title', `Audience (${count})`);
     handsButton.textContent = `Raised hands (${raisedHandCount})`;
+    setText('#audience-hands span', String(raisedHandCount));
+    setVisible('#audience-hands', raisedHandCount > 0 && Boolean(room.localParticipant.rights.host));
     for (const element of [list, handsButton]) element.hidden = !room.localParticipant.rights.host;
     nextButton.hidden ||= list.hidden;
     void refreshList();

@@ -1,4 +1,5 @@
 /** @import { Participant, Room, SteadycallError } from '../sdk/index.js' */
+import { splitLinks } from './chat-links.js';
 import { cloneTemplate, getElement, setText, setVisible } from './dom.js';
 import { getNameKey } from './names.js';
 import { ScrollFollower } from './scroll-follower.js';
@@ -8,9 +9,6 @@ const CHAT_TOPIC = 'chat';
 const MAX_MESSAGE_COUNT = 1000;
 const OWN_LABEL = 'You';
 const SERVER_LABEL = 'Announcement';
-
-/** Its one group makes `split` return the links at the odd indexes. Punctuation at the end belongs to the sentence. */
-const LINK_PATTERN = /(https?:\/\/[!#-;=?-~]*[\w/=#-])/;
 
 /** The chat panel. An own message waits below the others until the server has ordered it, so everyone sees one order. */
 export class Chat {
@@ -44,7 +42,7 @@ export class Chat {
     const renderRight = () => {
       const canSend = room.localParticipant.rights.data;
       this.#input.readOnly = getElement('button', HTMLButtonElement, form).disabled = !canSend;
-      this.#input.placeholder = canSend ? placeholder : 'Your link does not allow sending';
+      this.#input.placeholder = canSend ? placeholder : 'You are not allowed to send messages';
     };
     room.on('localParticipantUpdated', renderRight);
     renderRight();
@@ -141,7 +139,7 @@ function createMessage(senderName, text) {
   const message = cloneTemplate('#message-template');
   setText('bdi', senderName, message);
   setText('time', new Date().toLocaleTimeString([], { timeStyle: 'short' }), message);
-  const parts = text.split(LINK_PATTERN).map((part, index) => (index % 2 === 1 ? createLink(part) : part));
+  const parts = splitLinks(text).map((part, index) => (index % 2 === 1 ? createLink(part) : part));
   getElement('p', HTMLElement, message).append(...parts);
   return message;
 }

@@ -2,7 +2,7 @@
 import { isCharacterKey } from './controls.js';
 import { cloneTemplate, getElement, setText } from './dom.js';
 import { listEnabledSources } from './link.js';
-import { BLOCKED_SOURCE_MESSAGE, NO_PUBLISH_MESSAGE, describeCaptureError } from './messages.js';
+import { BLOCKED_SOURCE_MESSAGE, NO_PUBLISH_MESSAGE, VIEWER_LINK_MESSAGE, describeCaptureError } from './messages.js';
 import { getPreference, setPreference } from './preferences.js';
 
 /** @type {Partial<Record<string, Source>>} */
@@ -25,7 +25,11 @@ export class Devices {
   #hasStartedJoin = false;
   /** The output device that was chosen when audio stopped playing, or the empty string. */
   #silentOutputId = '';
-  #hadPublishRight = false;
+  /**
+   * The sources that a block or the lack of the publish right keeps off.
+   * @type {Source[]}
+   */
+  #forbiddenSources = [];
   /**
    * The latest request for each source whose device has not opened yet. The source counts as on.
    * @type {Map<Source, symbol>}
@@ -66,7 +70,7 @@ export class Devices {
       .on('localTrackChanged', (source, track) => this.#handleTrackChange(source, track?.mediaStreamTrack))
       .on('mutedByServer', (source) => this.#handleMute(source))
       .on('audioPlaybackChanged', () => this.#handlePlaybackChange())
-      .on('localParticipantUpdated', () => this.#renderButtons())
+      .on('localParticipantUpdated', () => this.#handleRightsChange())
       .on('connectionStateChanged', () => {
         this.#hasStartedJoin = true;
         void this.#render();
@@ -185,6 +189,25 @@ export class Devices {
     if (this.#problems.delete(subject) || wasMuted) this.#renderNotice();
   }
 
+  /** A source that is allowed again loses the notice of its mute. */
+  #handleRightsChange() {
+    const { rights, blockedSources } = this.#room.localParticipant;
+    const previous = this.#forbiddenSources;
+    this.#forbiddenSources = rights.publish ? [...blockedSources] : ['microphone', 'camera', 'screen'];
+    for (const source of previous) if (!this.#forbiddenSources.includes(source)) this.#clearProblem(source);
+    this.#renderButtons();
+  }
+
+  /** Tells a member who enters the call which of its sources are blocked. */
+  reportBlocks() {
+    const { rights, blockedSources } = this.#room.localParticipant;
+    this.#handleRightsChange();
+    for (const source of rights.publish ? blockedSources : []) {
+      this.#mutedSources.delete(source);
+      this.#reportProblem(source, `A host keeps your ${source} turned off.`);
+    }
+  }
+
   #renderNotice() {
     const muted = new Intl.ListFormat('en-GB').format(this.#mutedSources);
     const muteNotices = muted ? [`An administrator turned off your ${muted}.`] : [];
@@ -194,7 +217,8 @@ export class Devices {
   #renderButtons() {
     const { rights, blockedSources } = this.#room.localParticipant;
     const cameraState = this.#isRequested('camera') ? 'Camera is starting…' : 'Camera is off';
-    setText('#preview-placeholder', rights.publish ? cameraState : NO_PUBLISH_MESSAGE);
+    const viewerMessage = this.#hasStartedJoin ? NO_PUBLISH_MESSAGE : VIEWER_LINK_MESSAGE;
+    setText('#preview-placeholder', rights.publish ? cameraState : VIEWER_LINK_MESSAGE);
     for (const button of this.#buttons) {
       const source = /** @type {Source} */ (button.dataset.source);
       const icon = this.#isRequested(source) || source === 'screen' ? source : `${source}-off`;
@@ -203,12 +227,10 @@ export class Devices {
       button.ariaBusy = String(this.#startingRequests.has(source));
       const wasDisabled = button.disabled;
       button.disabled = !rights.publish || blockedSources.includes(source);
-      const isRefusedByLink = !rights.publish && !this.#hadPublishRight;
-      if (button.disabled) button.title = isRefusedByLink ? NO_PUBLISH_MESSAGE : BLOCKED_SOURCE_MESSAGE;
+      if (button.disabled) button.title = rights.publish ? BLOCKED_SOURCE_MESSAGE : viewerMessage;
       else if (wasDisabled) button.title = String(button.ariaLabel);
       button.hidden = source === 'screen' && !navigator.mediaDevices?.getDisplayMedia; // Phones lack it.
     }
-    this.#hadPublishRight ||= rights.publish;
   }
 
   async #render() {

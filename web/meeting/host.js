@@ -4,9 +4,12 @@
 import { bindAudienceList } from './audience.js';
 import { cloneTemplate, getElement, setText, setVisible } from './dom.js';
 import { formatInvitationLink } from './link.js';
+import { describeRequestError } from './messages.js';
+import { readLabel } from './names.js';
 import { bindWaitingList } from './waiting.js';
 
 const INTERRUPTED_MESSAGE = 'The recorder has failed, and nothing is recorded now.';
+const CONTINUED_MESSAGE = 'The recording continues.';
 
 /** @typedef {(request: Promise<Enforcement | void>, successMessage: string) => void} ReportResult */
 
@@ -25,6 +28,21 @@ function describePending(room, identities) {
   return `Saved, but not yet confirmed${names.length > 0 ? ` for ${names.join(', ')}` : ''}.`;
 }
 
+/** @param {boolean} isLocked */
+const describeInvitation = (isLocked) =>
+  isLocked
+    ? 'The meeting is locked, so this link works only once you unlock it. It is for one guest, within 4 hours.'
+    : 'This link admits one guest within 4 hours.';
+
+/**
+ * Replaces the status if it is `outdatedText`, which a change of the room has made false.
+ * @param {string} outdatedText
+ * @param {string} currentText
+ */
+function correctStatus(outdatedText, currentText) {
+  if (getElement('#host-status', HTMLElement).textContent === outdatedText) setText('#host-status', currentText);
+}
+
 /** The buttons of the participant panel that need the host right. */
 export class HostControls {
   #room;
@@ -38,8 +56,8 @@ export class HostControls {
     // The result of an earlier start is no longer true.
     room.on('recordingChanged', (isRecording) => {
       if (room.isRecordingInterrupted) setText('#host-status', INTERRUPTED_MESSAGE);
-      else if (isRecording && getElement('#host-status', HTMLElement).textContent === INTERRUPTED_MESSAGE)
-        setText('#host-status', 'The recording continues.');
+      else correctStatus(INTERRUPTED_MESSAGE, isRecording ? CONTINUED_MESSAGE : '');
+      if (!isRecording) correctStatus(CONTINUED_MESSAGE, '');
     });
     render();
     bindWaitingList(room, (request, successMessage) => this.#reportResult(request, successMessage));
@@ -47,7 +65,7 @@ export class HostControls {
     getElement('#lower-hands-button', HTMLButtonElement).onclick = () =>
       this.#reportResult(room.lowerAllHands(), 'All hands are lowered.');
     getElement('#invite-button', HTMLButtonElement).onclick = () =>
-      this.#reportResult(this.#showInvitation(), 'This link admits one guest within 4 hours.');
+      this.#reportResult(this.#showInvitation(), describeInvitation(room.roomState.isLocked));
     getElement('#topic-button', HTMLButtonElement).onclick = () => {
       const topic = prompt("The meeting's topic", room.roomState.attributes.topic);
       if (topic !== null) void this.#reportResult(room.setRoomAttributes({ topic }), 'The topic is saved.');
@@ -56,8 +74,9 @@ export class HostControls {
       this.#reportResult(room.muteAll(), 'Everyone else is muted.');
     getElement('#end-button', HTMLButtonElement).onclick = () => {
       if (!confirm('End the meeting for everyone?')) return;
-      const revokeTokens = confirm('Should its links stop working too? Cancel keeps them valid.');
-      void this.#reportResult(room.endRoom({ revokeTokens }), '');
+      const revokeTokens = confirm('End it and make its links stop working? Cancel offers to keep them valid.');
+      if (revokeTokens || confirm('End it and keep its links valid? Cancel continues the meeting.'))
+        void this.#reportResult(room.endRoom({ revokeTokens }), '');
     };
   }
 
@@ -65,6 +84,7 @@ export class HostControls {
     const room = this.#room;
     const { isLocked, hasWaitingRoom, blockedSources } = room.roomState;
     setVisible('#host-controls', Boolean(room.localParticipant.rights.host));
+    correctStatus(describeInvitation(!isLocked), describeInvitation(isLocked));
     this.#renderToggle('#lock-button', isLocked, (isOn) => room.setLocked(isOn));
     this.#renderToggle('#waiting-room-button', hasWaitingRoom, (isOn) => room.setWaitingRoomEnabled(isOn));
     this.#renderToggle('#record-button', room.isRecording || room.isRecordingInterrupted, (isOn) =>
@@ -85,8 +105,11 @@ export class HostControls {
   #renderToggle(selector, isOn, requestState, group) {
     const button = getElement(selector, HTMLButtonElement, group);
     const subject = group ? `${group.ariaLabel}: ${button.textContent}` : button.textContent;
+    /** @param {boolean} state */
+    const describeState = (state) => `${subject} is ${state ? 'on' : 'off'}.`;
+    if (button.ariaPressed !== String(isOn)) correctStatus(describeState(!isOn), describeState(isOn));
     button.ariaPressed = String(isOn);
-    button.onclick = () => this.#reportResult(requestState(!isOn), `${subject} is ${isOn ? 'off' : 'on'}.`);
+    button.onclick = () => this.#reportResult(requestState(!isOn), describeState(!isOn));
   }
 
   async #showInvitation() {
@@ -108,6 +131,7 @@ export class HostControls {
     if (!room.localParticipant.rights.host) return row.querySelector('.host-actions')?.remove();
     if (!row.querySelector('.host-actions')) row.append(this.#createActions(participant));
     const group = getElement('.host-actions', HTMLElement, row);
+    group.ariaLabel = readLabel(row);
     const isBlocked = participant.blockedSources.includes('microphone');
     this.#renderToggle('.block', isBlocked, (isOn) => room.setSourcesBlocked(participant, isOn), group);
     for (const right of /** @type {const} */ (['publish', 'host'])) {
@@ -129,18 +153,19 @@ export class HostControls {
   /** @param {RemoteParticipant} participant */
   #createActions(participant) {
     const actions = cloneTemplate('#host-actions-template');
-    const { name } = participant;
-    actions.setAttribute('aria-label', name);
     for (const source of /** @type {Source[]} */ (['microphone', 'camera', 'screen'])) {
       getElement(`[data-mutes=${source}]`, HTMLButtonElement, actions).onclick = () =>
-        this.#reportResult(this.#room.muteParticipant(participant, [source]), `${name}: ${source} turned off.`);
+        this.#reportResult(
+          this.#room.muteParticipant(participant, [source]),
+          `${actions.ariaLabel}: ${source} turned off.`,
+        );
     }
     getElement('.remove', HTMLButtonElement, actions).onclick = () => {
-      if (confirm(`Remove ${name}? Their link will no longer work.`))
-        void this.#reportResult(this.#room.removeParticipant(participant), `${name} was removed.`);
+      if (confirm(`Remove ${actions.ariaLabel}? Their link will no longer work.`))
+        void this.#reportResult(this.#room.removeParticipant(participant), `${actions.ariaLabel} was removed.`);
     };
     getElement('.lower-hand', HTMLButtonElement, actions).onclick = () =>
-      this.#reportResult(this.#room.setHandRaised(false, participant), `${name}: hand lowered.`);
+      this.#reportResult(this.#room.setHandRaised(false, participant), `${actions.ariaLabel}: hand lowered.`);
     const moreButton = getElement('.more', HTMLButtonElement, actions);
     moreButton.onclick = () => {
       moreButton.ariaExpanded = String(!getElement('.more-actions', HTMLElement, actions).toggleAttribute('hidden'));
@@ -161,7 +186,7 @@ export class HostControls {
       if (result && !result.enforced) setText('#host-status', describePending(this.#room, result.pending));
       else if (requestNumber === this.#requestCount) setText('#host-status', successMessage);
     } catch (error) {
-      setText('#host-status', `The request was not confirmed: ${/** @type {Error} */ (error).message}.`);
+      setText('#host-status', describeRequestError(error));
     }
   }
 }

@@ -12,7 +12,7 @@ import {
   parseMeetingLink,
   setReturnToken,
 } from './link.js';
-import { END_MESSAGES, RETRY_ADVICE, TOKEN_ADVICE } from './messages.js';
+import { DENIED_MESSAGE, END_MESSAGES, RETRY_ADVICE, REVOCATION_HINT, TOKEN_ADVICE } from './messages.js';
 import { runPrejoin } from './prejoin.js';
 import { waitForAdmission } from './waiting.js';
 
@@ -51,10 +51,13 @@ async function runMeeting() {
   });
 
   const name = await runPrejoin(room, link);
-  // A removal also revokes this page's token.
-  room.on('disconnected', (reason) =>
-    showEnd(END_MESSAGES[reason] ?? `You were disconnected (${reason})`, '', reason !== 'removed'),
-  );
+  let isWaiting = false;
+  room.on('disconnected', (reason) => {
+    const title = isWaiting && reason === 'removed' ? DENIED_MESSAGE : END_MESSAGES[reason];
+    // A removal also revokes this page's token.
+    const canRejoin = reason !== 'removed' && reason !== 'unsupported';
+    showEnd(title ?? `You were disconnected (${reason})`, reason === 'room-ended' ? REVOCATION_HINT : '', canRejoin);
+  });
   await room.connect(link.gatewayUrls, link.token, { name, videoCodec: link.videoCodec, returnToken });
   setReturnToken(link, room.returnToken);
   const leaveCall = () => {
@@ -62,11 +65,14 @@ async function runMeeting() {
     void room.disconnect();
   };
   if (room.localParticipant.isWaiting) {
+    isWaiting = true;
     await waitForAdmission(room, leaveCall);
+    isWaiting = false;
     void devices.reopenChoices();
   }
   getElement('#call-devices', HTMLElement).append(devices.element);
   showCall(room, leaveCall);
+  devices.reportBlocks();
 }
 
 /** Loads the page again, from another gateway if its own is down. */
@@ -92,6 +98,6 @@ runMeeting().catch((error) => {
   showEnd(
     END_MESSAGES[code ?? ''] ?? 'You cannot join this meeting',
     advice ?? error.message,
-    code !== undefined && !TOKEN_ADVICE[code],
+    code !== undefined && code !== 'unsupported' && !TOKEN_ADVICE[code],
   );
 });

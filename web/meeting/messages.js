@@ -27,8 +27,31 @@ export const RECONNECTING_MESSAGE = 'Reconnecting…';
 export const MEDIA_UNREACHABLE_MESSAGE =
   'Audio and video cannot connect, so nobody hears or sees you. A firewall may block them. Still trying…';
 
-export const NO_PUBLISH_MESSAGE = 'Your link does not allow a microphone, camera or screen share';
+export const NO_PUBLISH_MESSAGE = 'A viewer has no microphone, camera or screen share until a host allows them';
+/** The page knows only the link's rights before the join. */
+export const VIEWER_LINK_MESSAGE = 'This link does not allow a microphone or camera, unless a host lets you speak';
 export const BLOCKED_SOURCE_MESSAGE = 'A host keeps this turned off';
+/** @type {Record<Source, string>} */
+export const BLOCK_LABELS = { microphone: 'Kept muted', camera: 'Camera blocked', screen: 'Sharing blocked' };
+export const DENIED_MESSAGE = 'A host has declined your request to join';
+export const REVOCATION_HINT = 'You can join again unless the host has also made its links stop working.';
+
+/** @type {Record<string, string | undefined>} */
+const REQUEST_ERROR_MESSAGES = {
+  unavailable: 'The server has not confirmed the request. It may have taken effect.',
+  disconnected: 'You were disconnected before the request was confirmed. It may have taken effect.',
+  forbidden: 'You are not allowed to do that.',
+  'not-found': 'That participant is no longer here.',
+  'rate-limited': 'There were too many requests. Try again in a moment.',
+  'too-large': 'That text is too long.',
+  'no-recorder': 'No recorder is available, so nothing is recorded.',
+};
+
+/** @param {unknown} error */
+export function describeRequestError(error) {
+  const { code, message } = /** @type {{code: string, message: string}} */ (error);
+  return REQUEST_ERROR_MESSAGES[code] ?? `The request has failed: ${message}.`;
+}
 
 /**
  * These replace the server's text, which is written for programmers.

@@ -1,4 +1,5 @@
 /** @import { Participant, Room } from '../sdk/index.js' */
+import { setText } from './dom.js';
 
 /**
  * Returns a key that is equal for names that read alike.
@@ -11,7 +12,45 @@ export const getNameKey = (name) =>
     .replace(/[\s\p{Default_Ignorable_Code_Point}]/gu, '');
 
 /** The page's own marks after a name. */
-const SUFFIX_PATTERN = /\((you|screen)\)/;
+const SUFFIX_PATTERN = /\((you|screen)\)|#\d/;
+
+/**
+ * Returns the mark that follows an ambiguous name. An ellipsis can cut off the identity, but this is short and always shown.
+ * @param {Participant} participant
+ */
+export const formatNumber = ({ id }) => ` #${id}`;
+
+/**
+ * Returns the name for a question or a result. The identity and number follow an ambiguous one.
+ * @param {HTMLElement} row
+ */
+export const readLabel = (row) =>
+  `${row.querySelector('bdi')?.textContent}${row.querySelector('.suffix')?.textContent}`;
+
+/**
+ * Names the rows of a list of guests or viewers, and qualifies the names that are ambiguous within it.
+ * @param {[Participant, HTMLElement][]} entries
+ */
+export function renderNames(entries) {
+  /** @type {Map<string, number>} */
+  const counts = new Map();
+  const keys = entries.map(([{ name }]) => getNameKey(name));
+  for (const key of keys) counts.set(key, (counts.get(key) ?? 0) + 1);
+  for (const [index, [participant, row]] of entries.entries()) {
+    const qualifier = formatQualifier(participant, counts.get(keys[index]) ?? 0);
+    setText('bdi', participant.name + qualifier, row);
+    setText('.suffix', qualifier && formatNumber(participant), row);
+    row.title = participant.identity;
+  }
+}
+
+/**
+ * @param {Participant} participant
+ * @param {number} namesakeCount Includes `participant`.
+ */
+function formatQualifier({ name, identity }, namesakeCount) {
+  return namesakeCount > 1 || SUFFIX_PATTERN.test(getNameKey(name)) ? ` [\u2068${identity}\u2069]` : '';
+}
 
 /** Finds the members whose name could mean someone else. An event costs only as much as its member has namesakes. */
 export class Namesakes {
@@ -38,10 +77,8 @@ export class Namesakes {
    * Returns the identity, to show after an ambiguous name, or the empty string.
    * @param {Participant} participant
    */
-  getQualifier({ name, identity }) {
-    const key = getNameKey(name);
-    const isAmbiguous = (this.#groups.get(key)?.size ?? 0) > 1 || SUFFIX_PATTERN.test(key);
-    return isAmbiguous ? ` [\u2068${identity}\u2069]` : '';
+  getQualifier(participant) {
+    return formatQualifier(participant, this.#groups.get(getNameKey(participant.name))?.size ?? 0);
   }
 
   /**

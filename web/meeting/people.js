@@ -1,7 +1,10 @@
 /** @import { LocalParticipant, RemoteParticipant, Room } from '../sdk/index.js' */
 /** @import { Namesakes } from './names.js' */
+import { ignoreRepeatedActivations, keepFocusInside } from './activation.js';
 import { cloneTemplate, getElement, renderAvatar, setText, setVisible } from './dom.js';
 import { HostControls } from './host.js';
+import { BLOCK_LABELS } from './messages.js';
+import { formatNumber } from './names.js';
 
 /** @typedef {LocalParticipant | RemoteParticipant} Participant */
 
@@ -28,6 +31,8 @@ export class PeopleList {
     this.#room = room;
     this.#namesakes = namesakes;
     this.#hostControls = new HostControls(room);
+    ignoreRepeatedActivations('#people-panel');
+    keepFocusInside(getElement('#people-panel', HTMLElement), this.#list);
     let wasHost = room.localParticipant.rights.host;
     room
       .on('participantConnected', (participant) => this.#addRow(participant))
@@ -73,11 +78,22 @@ export class PeopleList {
     row.hidden = !participant.name.toLowerCase().includes(this.#filterInput.value.trim().toLowerCase());
     row.classList.toggle('speaking', participant.isSpeaking);
     renderAvatar(row, participant);
-    setText('bdi', participant.name + this.#namesakes.getQualifier(participant), row);
-    setText('.suffix', participant === this.#room.localParticipant ? ' (you)' : '', row);
+    const qualifier = this.#namesakes.getQualifier(participant);
+    const ownMark = participant === this.#room.localParticipant ? ' (you)' : '';
+    setText('bdi', participant.name + qualifier, row);
+    setText('.suffix', (qualifier && formatNumber(participant)) + ownMark, row);
+    row.title = participant.identity;
     const { rights, attributes, blockedSources } = participant;
-    const labels = [rights.host && 'Host', !rights.publish && 'Viewer', blockedSources.length > 0 && 'Kept muted'];
-    setText('.detail', [...labels, attributes.status].filter(Boolean).join(' · '), row);
+    const labels = [
+      rights.host && 'Host',
+      !rights.publish && 'Viewer',
+      ...blockedSources.map((each) => BLOCK_LABELS[each]),
+    ];
+    const role = labels.filter(Boolean).join(' · ');
+    // The member chooses its status, so that is a quotation, and only the role has a badge.
+    setText('.role', role, row);
+    setText('.separator', role && attributes.status ? ' · ' : '', row);
+    setText('q', attributes.status ?? '', row);
     // Raised hands come first, in the order of their versions.
     row.style.order = participant.isHandRaised ? String(MIN_ORDER + participant.handVersion) : '';
     setVisible('.hand', participant.isHandRaised, row);

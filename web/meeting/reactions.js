@@ -1,5 +1,6 @@
 /** @import { Reaction, Room, SteadycallError } from '../sdk/index.js' */
 import { cloneTemplate, getElement, setText } from './dom.js';
+import { describeRequestError } from './messages.js';
 
 const DISPLAY_MS = 4000;
 const MAX_SHOWN_COUNT = 6;
@@ -16,7 +17,7 @@ export function bindReactions(room, showError) {
   const statusButton = getElement('#status-button', HTMLButtonElement);
   const kindButtons = [...getElement('#reaction-kinds', HTMLElement).querySelectorAll('button')];
   /** @param {SteadycallError} error */
-  const reportError = ({ message }) => showError(`The request was not confirmed: ${message}.`);
+  const reportError = (error) => showError(describeRequestError(error));
 
   for (const button of kindButtons) {
     button.onclick = () => {

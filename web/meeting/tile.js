@@ -2,6 +2,7 @@
 import { LocalParticipant, RemoteParticipant, RemoteVideoTrack } from '../sdk/index.js';
 import { cloneTemplate, getElement, renderAvatar, setText, setVisible } from './dom.js';
 import { PAUSE_MESSAGES } from './messages.js';
+import { formatNumber } from './names.js';
 
 /** @typedef {{key: string, participant: Participant, source: 'camera' | 'screen'}} Feed */
 
@@ -38,7 +39,8 @@ export class Tile {
           : undefined,
     );
 
-    const suffix = source === 'screen' ? ' (screen)' : isLocal ? ' (you)' : '';
+    const suffix =
+      (qualifier && formatNumber(participant)) + (source === 'screen' ? ' (screen)' : isLocal ? ' (you)' : '');
     setText('bdi', participant.name + qualifier, this.element);
     setText('.suffix', suffix, this.element);
     setVisible('.muted', source === 'camera' && !participant.isMicrophoneEnabled, this.element);

@@ -3,6 +3,7 @@
 /** @import { RemoteParticipant, Room } from '../sdk/index.js' */
 /** @import { ReportResult } from './host.js' */
 import { batchPerFrame, cloneTemplate, getElement, setText, setVisible, showScreen } from './dom.js';
+import { readLabel, renderNames } from './names.js';
 
 /**
  * Shows the waiting screen, and resolves at the admission. It never does if the room disconnects first.
@@ -30,12 +31,10 @@ export function bindWaitingList(room, reportResult) {
   /** @param {RemoteParticipant} guest */
   const addRow = (guest) => {
     const row = cloneTemplate('#guest-template');
-    setText('bdi', guest.name, row);
-    row.title = guest.identity;
     getElement('.admit', HTMLButtonElement, row).onclick = () =>
-      reportResult(room.admitParticipant(guest), `${guest.name} was admitted.`);
+      reportResult(room.admitParticipant(guest), `${readLabel(row)} was admitted.`);
     getElement('.deny', HTMLButtonElement, row).onclick = () =>
-      reportResult(room.removeParticipant(guest), `${guest.name} was denied.`);
+      reportResult(room.removeParticipant(guest), `${readLabel(row)} was denied.`);
     rows.set(guest, row);
     getElement('#waiting-list', HTMLElement).append(row);
   };
@@ -43,6 +42,7 @@ export function bindWaitingList(room, reportResult) {
     const guests = new Set(room.localParticipant.rights.host ? room.waitingParticipants.values() : []);
     for (const [guest, row] of rows) if (!guests.has(guest) && rows.delete(guest)) row.remove();
     for (const guest of guests) if (!rows.has(guest)) addRow(guest);
+    renderNames([...rows]);
     for (const selector of ['#waiting-guests', '#waiting-notice']) setVisible(selector, guests.size > 0);
     setText('#waiting-title', `Waiting (${guests.size})`);
     setText('#waiting-notice', `${guests.size} waiting to join`);

@@ -14,7 +14,8 @@ function showGuests(room) {
   const buttons = Array.from(room.waitingParticipants.values(), (guest) => {
     const button = document.createElement('button');
     button.textContent = `Admit ${guest.name}`;
-    button.onclick = () => room.admitParticipant(guest).catch(showError);
+    // The second click of a double click would hit the next guest's button.
+    button.onclick = ({ detail }) => detail <= 1 && room.admitParticipant(guest).catch(showError);
     return button;
   });
   guests.replaceChildren(...(room.localParticipant.rights.host ? buttons : []));
@@ -42,6 +43,8 @@ async function joinRoom() {
     guests.replaceChildren();
     [form.hidden, leaveButton.hidden, recording.hidden] = [false, true, true];
   });
+  // Otherwise a closed tab stays in the call until its timeout.
+  addEventListener('pagehide', () => room.disconnect());
   await room.connect(gatewayUrl, token);
   leaveButton.hidden = false;
   leaveButton.onclick = () => room.disconnect();
