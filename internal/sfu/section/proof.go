@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/media/beacon"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
@@ -83,9 +82,7 @@ func (s *Section) UpdateBeaconProof() {
 		m.replaceSessionIfRestartFailed()
 		m.probeAbsence()
 	})
-	if now.Sub(state.rosterTerm.End) >= rosterReadInterval && !state.isReadingStore {
-		s.proveRosterByStore()
-	}
+	s.requestStoreProof()
 }
 
 // mayBeClaimedElsewhere reports whether a gateway is out of reach, and no standby's silence would reveal a partition.
@@ -95,24 +92,6 @@ func (s *Section) mayBeClaimedElsewhere() bool {
 	}
 	silenceTime, _ := s.service.Cluster.FindSilentGateways()
 	return silenceTime != 0
-}
-
-// proveRosterByStore reads the header, which another owner must rewrite before it can admit a member.
-func (s *Section) proveRosterByStore() {
-	state, requestTime := &s.beaconProof, s.loop.Now()
-	state.isReadingStore = true
-	roster.ReadHeader(s.service.Store, s.key.Name, func(header roster.Header, err error) {
-		state.isReadingStore = false
-		switch {
-		case err != nil || s.isClosed:
-		case header.Owner.Epoch <= s.key.Epoch:
-			state.rosterTerm.Extend(requestTime, beacon.MaxProofGap)
-			s.sendBeaconProof(func(*Member) {})
-		case s.roster.GetWriter() != nil:
-			// Unlike this read, a write detects a store that has lost data. Otherwise it is fenced, and the room yields.
-			s.roster.GetWriter().StageHeader()
-		}
-	})
 }
 
 // sendBeaconProof calls updateMember for each member before it lists that one. The terms and the set of members are

@@ -56,6 +56,8 @@ type Service struct {
 	// inputTime is that of the latest message from any process, and gatewayInputTime that of the latest from a gateway.
 	inputTime, gatewayInputTime eventloop.Time
 	rejoinCount                 uint64
+	// unproven holds the candidates for the next round of header reads.
+	unproven []*Section
 }
 
 // NewService returns a Service without sections.
