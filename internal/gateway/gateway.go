@@ -132,12 +132,12 @@ func (g *Gateway) HandleEnvelope(address string, envelope *wire.Envelope) {
 			}
 		}
 	case envelope.Attached != nil:
-		if link, snapshot := g.links.Get(address), envelope.Attached.Snapshot; link != nil && snapshot != nil && snapshot.Members != nil {
-			link.snapshot = *snapshot
-		}
+		members := g.links.Get(address).decodeSnapshot(envelope.Attached)
 		if connection := g.attachments[envelope.Attached.AttachmentID]; connection != nil {
-			connection.handleAttached(envelope.Attached)
+			connection.handleAttached(envelope.Attached, members)
 		}
+	case envelope.ReleasedSnapshots != nil:
+		g.links.Get(address).releaseSnapshots(envelope.ReleasedSnapshots)
 	case envelope.DataKeys != nil:
 		g.addDataKeys(envelope.DataKeys.Keys)
 	case envelope.Replacement != nil:

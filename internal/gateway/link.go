@@ -52,8 +52,8 @@ type nodeLink struct {
 	unregisterCount int
 	// roomVersions holds the roster versions of the rooms that the node owned at its latest reply.
 	roomVersions map[string]uint64
-	// snapshot is the node's latest, to which its later messages may refer.
-	snapshot wire.Snapshot
+	// snapshots holds, by room, those to which the node's later messages may refer.
+	snapshots map[string]*wire.Snapshot
 	// supersessions is keyed by room.
 	supersessions sorted.Map[string, supersession]
 	// receipt collects what the next DataReceipt reports.
@@ -66,7 +66,7 @@ func (g *Gateway) openLink(address string) *nodeLink {
 	link := g.links.Get(address)
 	if link == nil {
 		link = &nodeLink{gateway: g, peer: g.monitor.Watch(address, heartbeatInterval, g.allocateID())}
-		link.roomVersions = map[string]uint64{}
+		link.roomVersions, link.snapshots = map[string]uint64{}, map[string]*wire.Snapshot{}
 		g.links.Put(address, link)
 		g.linkList = g.links.ListValues()
 	}
@@ -160,6 +160,7 @@ func (l *nodeLink) handleReply(reply *wire.HeartbeatReply) {
 // resetID abandons every attachment, because messages may have been lost.
 func (l *nodeLink) resetID() {
 	l.peer.LinkID, l.hasBeenReset = l.gateway.allocateID(), true
+	clear(l.snapshots)
 	for _, route := range l.routes.ListValues() {
 		route.detachAll()
 	}

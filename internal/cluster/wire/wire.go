@@ -43,6 +43,9 @@ type Envelope struct {
 	Detach   *Detach
 	Applied  *Applied
 
+	// ReleasedSnapshots names the rooms whose retained Snapshot the node no longer uses as a base.
+	ReleasedSnapshots []string
+
 	Replacement   *Replacement
 	ResumeAttempt *ResumeAttempt
 	DataReceipt   *DataReceipt

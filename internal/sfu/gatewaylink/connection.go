@@ -101,14 +101,11 @@ func (c *Connection) SendDelivery(delivery *wire.Delivery) {
 	}
 }
 
-// SendAttached addresses attached to this connection. It omits the members of a snapshot that the gateway holds.
+// SendAttached addresses attached to this connection. It omits the part of a snapshot that the gateway holds.
 func (c *Connection) SendAttached(attached wire.Attached) {
 	attached.AttachmentID = c.Request.AttachmentID
-	if snapshot := attached.Snapshot; snapshot != nil {
-		if snapshot.ID == c.link.snapshotID {
-			attached.Snapshot = &wire.Snapshot{ID: snapshot.ID}
-		}
-		c.link.snapshotID = snapshot.ID
+	if attached.Snapshot != nil {
+		attached.Snapshot = c.link.encodeSnapshot(attached.Joined.Room, attached.Snapshot)
 	}
 	c.link.sendEnvelope(&wire.Envelope{Attached: &attached})
 }

@@ -65,8 +65,8 @@ type Link struct {
 	region      string
 	// reportedVersions holds the roster versions that the gateway has been told, by room. It is nil before the first reply.
 	reportedVersions map[string]uint64
-	// snapshotID is that of the roster snapshot which the gateway holds, or 0.
-	snapshotID  uint64
+	// snapshots is keyed by room.
+	snapshots   map[string]retainedSnapshot
 	connections sorted.Map[uint64, *Connection]
 	data        linkData
 
@@ -169,6 +169,7 @@ func (s *Links) Advance(state ClusterState) (announcements []string) {
 		case silence > timeout:
 			link.Break()
 		}
+		link.releaseSnapshots(now)
 		mayRestart := link.isBroken && (silence < restartPeriod || state.HasStoreFailed)
 		if mayRestart && now.Sub(link.announcementTime) >= announcementInterval {
 			link.announcementTime, announcements = now, append(announcements, link.address)
@@ -202,6 +203,7 @@ func (l *Link) Break() {
 		l.hasExited = l.GetSilence() < timeout/2
 	}
 	l.isBroken, l.data.waiting, l.data.unreliable = true, nil, nil
+	l.snapshots = nil
 	for _, connection := range slices.Backward(l.connections.ListValues()) {
 		connection.Close()
 	}
