@@ -30,7 +30,7 @@ func TestRoomsShareTheirStoreReadsWhileGatewaysAreSilent(t *testing.T) {
 	c.ObserveTransaction = func(_ *process, transaction store.Transaction) {
 		isProof := false
 		for _, operation := range transaction.Then {
-			if strings.HasPrefix(operation.Key, schema.HeaderPrefix) && operation.End == "" {
+			if operation.Kind == store.Get && strings.HasPrefix(operation.Key, schema.HeaderPrefix) && operation.End == "" {
 				readCounts[operation.Key]++
 				isProof = true
 			}
