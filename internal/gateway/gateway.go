@@ -13,6 +13,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/placement"
 	"github.com/curvato/steadycall/internal/cluster/registry"
+	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/sorted"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/storeclock"
@@ -59,6 +60,7 @@ type Gateway struct {
 	fragments   fragmentCache
 	// queuedReads has an entry for each room whose roster is being read, with the requests that wait for the next read.
 	queuedReads map[string][]rosterCallback
+	roomScanner *roster.Scanner
 	// allocationTime is that of the latest allocateDataBudget.
 	allocationTime eventloop.Time
 	// unlinked holds the addresses that wait for their first heartbeat, and dialCount counts those of this tick.

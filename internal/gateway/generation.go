@@ -10,6 +10,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/generation"
 	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/registry"
+	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/protocol"
@@ -32,6 +33,7 @@ func (g *Gateway) openStore() {
 		Loop: g.loop, Store: g.config.Store, Seed: g.lastID, Logger: g.config.Logger, ExpectsData: g.config.ExpectsData,
 		ListRecords: func() ([]*registry.Node, bool) { return g.registry.ListRecords(), g.registry.IsWhole() },
 	})
+	g.roomScanner = roster.NewScanner(g.loop, g.store)
 	g.watchBackupRequests()
 }
 

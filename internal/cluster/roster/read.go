@@ -142,7 +142,7 @@ func ScanHeaders(source store.Store, visit func([]Header), done func(error)) {
 				done(err)
 				return
 			}
-			readPage(endBucket, max(1, bucketCount*headersPerPage/(len(headers)+1)))
+			readPage(endBucket, getNextPageBucketCount(bucketCount, len(headers)))
 		})
 	}
 	readPage(0, firstPageBucketCount)
