@@ -58,6 +58,8 @@ type Operation struct {
 	Key   string
 	End   string
 	Value []byte
+	// Revision, unless it is 0, makes a Get read the keys as of then. The transaction fails if the store lacks that revision.
+	Revision int64
 }
 
 // GetPrefixEnd returns the End of the range of keys that start with prefix,

@@ -4,32 +4,49 @@ package backup
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
 )
 
-// keyPrefix starts every key of a cluster.
-const keyPrefix = "/steadycall/"
+const (
+	// keyPrefix starts every key of a cluster.
+	keyPrefix = "/steadycall/"
+	// A failed read is repeated every readRetryInterval until readRetryPeriod after its start, which outlasts an election.
+	readRetryInterval, readRetryPeriod = 500 * time.Millisecond, 5 * time.Second
+)
 
-// Executor runs one transaction and waits for its result.
+// Executor runs one transaction and waits for its result. The backup of over 127 rooms with data messages calls it concurrently.
 type Executor func(store.Transaction) (store.Result, error)
 
-// snapshot is every key of the store at one revision.
+// snapshot is the keys of the store at one revision. It has the rosters only after readRosters.
 type snapshot struct {
 	storeID  uint64
 	revision int64
 	entries  []store.Entry
 }
 
+func executeRead(execute Executor, read store.Transaction) (store.Result, error) {
+	for deadline := time.Now().Add(readRetryPeriod); ; time.Sleep(readRetryInterval) {
+		if result, err := execute(read); !errors.Is(err, store.ErrUnknownOutcome) || time.Now().After(deadline) {
+			return result, err
+		}
+	}
+}
+
 // readSnapshot returns a snapshot without entries unless conditions hold.
 func readSnapshot(execute Executor, conditions ...store.Condition) (snapshot, error) {
-	result, err := execute(store.Transaction{If: conditions, Then: []store.Operation{schema.NewPrefixOperation(store.Get, keyPrefix)}})
+	result, err := executeRead(execute, store.Transaction{If: conditions, Then: []store.Operation{
+		{Kind: store.Get, Key: keyPrefix, End: schema.RosterPrefix},
+		{Kind: store.Get, Key: store.GetPrefixEnd(schema.RosterPrefix), End: store.GetPrefixEnd(keyPrefix)},
+	}})
 	if err != nil {
 		return snapshot{}, fmt.Errorf("read the store: %w", err)
 	}
@@ -48,8 +65,16 @@ func isSaved(key string) bool {
 	}, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
 }
 
-func readEntries(execute Executor) ([]store.Entry, error) {
+func readSnapshotWithRosters(execute Executor) (snapshot, error) {
 	stored, err := readSnapshot(execute)
+	if err != nil {
+		return snapshot{}, err
+	}
+	return stored.readRosters(execute)
+}
+
+func readEntries(execute Executor) ([]store.Entry, error) {
+	stored, err := readSnapshotWithRosters(execute)
 	return stored.listSavedEntries(), err
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/generation"
@@ -78,6 +79,10 @@ func TestEachRestoreStartsAGeneration(t *testing.T) {
 }
 
 func TestInterruptedRestoreLeavesNoOpenGeneration(t *testing.T) {
+	synctest.Test(t, checkInterruptedRestore)
+}
+
+func checkInterruptedRestore(t *testing.T) {
 	source := newExecutor(2*store.MaxOperations, "value")
 	content := saveToString(t, source)
 	for failureIndex, isInterrupted := 0, true; isInterrupted; failureIndex++ {

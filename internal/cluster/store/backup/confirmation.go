@@ -37,6 +37,12 @@ func SaveConfirmed(execute Executor, output io.Writer) (keyCount int, err error)
 	if err == nil && !isComplete {
 		stored, err = readConfirmed(execute)
 	}
+	if err == nil {
+		stored, err = stored.readRosters(execute)
+	}
+	if errors.Is(err, errStoreChanged) {
+		err = fmt.Errorf("%w: %w", ErrUnconfirmed, err)
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -84,7 +90,7 @@ func readRefusalCause(execute Executor) string {
 // confirm: one that has been drained, or has not started since a restore.
 func readWithoutConfirmation(execute Executor) (stored snapshot, isComplete bool, err error) {
 	// This read waits for the store. An immediate write could raise a lost revision before any process has seen it.
-	first, err := execute(store.Transaction{Then: []store.Operation{{Kind: store.Get, Key: schema.GenerationKey}}})
+	first, err := executeRead(execute, store.Transaction{Then: []store.Operation{{Kind: store.Get, Key: schema.GenerationKey}}})
 	if err != nil {
 		return snapshot{}, false, fmt.Errorf("read the store: %w", err)
 	}

@@ -29,7 +29,7 @@ func RestoreWithClock(execute Executor, input io.Reader, getTime func() time.Tim
 		return 0, err
 	}
 	keyCount = len(saved.Values)
-	stored, err := readSnapshot(execute)
+	stored, err := readSnapshotWithRosters(execute)
 	if err != nil {
 		return 0, err
 	}

@@ -28,7 +28,7 @@ func encodeOperations(operations []store.Operation) []*pb.RequestOp {
 		requests[index] = &pb.RequestOp{}
 		switch operation.Kind {
 		case store.Get:
-			requests[index].Request = &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key, RangeEnd: end}}
+			requests[index].Request = &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key, RangeEnd: end, Revision: operation.Revision}}
 		case store.Put:
 			requests[index].Request = &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: operation.Value}}
 		case store.Delete:

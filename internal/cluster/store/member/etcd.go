@@ -39,7 +39,7 @@ const (
 	// readRoundTripCount is twice what a follower's linearizable read takes.
 	readRoundTripCount = 4
 	// historyRetention is how long overwritten values are kept, and so bounds the database
-	// at the live keys plus two such periods of writes. No reader needs the history.
+	// at the live keys plus two such periods of writes. A backup must read the rosters within it.
 	historyRetention = 30 * time.Second
 	// maxRequestBytes leaves room for store.MaxOperations large records.
 	maxRequestBytes = 8 << 20

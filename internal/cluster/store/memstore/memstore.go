@@ -23,6 +23,8 @@ type Database struct {
 	entries  *btree.BTreeG[store.Entry]
 	revision int64
 	watches  []*watch
+	// history has the entries that each of the latest revisions has replaced.
+	history [][]store.Entry
 }
 
 type watch struct {
@@ -38,6 +40,7 @@ func New() *Database {
 
 // Apply runs transaction and notifies the affected watches before it returns.
 // It panics on a transaction that etcd would reject, which is a defect of the caller.
+// One that reads a missing revision does not succeed, and runs neither branch.
 func (d *Database) Apply(transaction store.Transaction) store.Result {
 	if err := validateTransaction(transaction); err != nil {
 		panic(err)
@@ -50,25 +53,33 @@ func (d *Database) Apply(transaction store.Transaction) store.Result {
 			break
 		}
 	}
+	if !d.hasRevisions(operations) {
+		return store.Result{StoreID: d.ID, Revision: d.revision}
+	}
 	var change store.WatchEvent
+	var replaced []store.Entry
 	result.Entries = make([][]store.Entry, len(operations))
 	for index, operation := range operations {
 		switch operation.Kind {
 		case store.Get:
-			result.Entries[index] = d.readRange(operation.Key, operation.End)
+			result.Entries[index] = d.getRevision(operation.Revision).readRange(operation.Key, operation.End)
 		case store.Put:
 			entry := store.Entry{Key: operation.Key, Value: operation.Value, Revision: d.revision + 1}
-			d.entries.ReplaceOrInsert(entry)
+			previous, _ := d.entries.ReplaceOrInsert(entry)
+			previous.Key = entry.Key
+			replaced = append(replaced, previous)
 			change.Updated = append(change.Updated, entry)
 		case store.Delete:
 			for _, entry := range d.readRange(operation.Key, operation.End) {
 				d.entries.Delete(entry)
+				replaced = append(replaced, entry)
 				change.Deleted = append(change.Deleted, entry.Key)
 			}
 		}
 	}
 	if len(change.Updated)+len(change.Deleted) > 0 {
 		d.revision++
+		d.recordRevision(replaced)
 		d.notifyWatches(change)
 	}
 	result.Revision = d.revision
@@ -102,6 +113,7 @@ func (d *Database) GetRevision() int64 { return d.revision }
 // Restore replaces the ID, the keys and the revision with those of image, and sends every watch a snapshot.
 func (d *Database) Restore(image *Database) {
 	d.ID, d.entries, d.revision = image.ID, image.entries.Clone(), image.revision
+	d.history = nil
 	for _, watch := range d.watches {
 		d.sendSnapshot(watch)
 	}
