@@ -23,9 +23,11 @@ type SectionDirectory struct{ States []SectionState }
 // second. The next one makes up for a lost one.
 type SectionFeed struct {
 	// Name is that of the recipient's section.
-	Name      string
-	Directory *SectionDirectory
-	Speakers  protocol.Speakers
+	Name string
+	// Directory is whole if DirectoryBase is 0. Otherwise it has section 0, and the states that have changed since that version.
+	Directory                       *SectionDirectory
+	DirectoryBase, DirectoryVersion uint64
+	Speakers                        protocol.Speakers
 	// Position is zero until the sender's claim has committed.
 	Position roster.FeedPosition
 	// Roster is nil if the recipient has been sent that of Position.
@@ -70,6 +72,9 @@ type SectionStatus struct {
 	State SectionState
 	// Position is that of the latest roster that this owner has accepted, or zero.
 	Position roster.FeedPosition
+	// DirectoryVersion is that of the latest directory that this owner has accepted, which came from DirectoryOwner.
+	DirectoryOwner   roster.Grant
+	DirectoryVersion uint64
 	// Capacity is the number of members that the section's node admits to it, the present ones included.
 	Capacity int
 	// IsSettled means that Position is committed, and that no node may serve a member that it lacks.

@@ -27,7 +27,10 @@ type Follower struct {
 	storedAddresses []string
 	isReading       bool
 	startTime       eventloop.Time
-	// sentStatus is the latest, or nil.
+	// directoryOwner has sent the directory with directoryVersion, or is zero.
+	directoryOwner   roster.Grant
+	directoryVersion uint64
+	// sentStatus is the latest without those two, which are no reason for a message. It may be nil.
 	sentStatus *wire.SectionStatus
 }
 
@@ -64,7 +67,7 @@ func (f *Follower) ReportTo(writerAddress string) {
 func (f *Follower) HandleFeed(feed *wire.SectionFeed) {
 	sender := feed.Directory.States[0]
 	if f.hub.acceptState(f.loop.Now(), sender) {
-		f.setDirectory(feed.Directory)
+		f.applyDirectory(feed)
 		if !reflect.DeepEqual(feed.Speakers, f.Media.GetSpeakers()) {
 			f.Media.HandleSpeakers(feed.Speakers)
 		}
@@ -217,7 +220,8 @@ func (f *Follower) sendStatus() {
 	if f.isClosed || now.Sub(f.hub.sendTime) < messageInterval && reflect.DeepEqual(status, f.sentStatus) {
 		return
 	}
-	f.sentStatus, f.hub.sendTime = status, now
+	f.sentStatus, f.hub.sendTime = new(*status), now
+	status.DirectoryOwner, status.DirectoryVersion = f.directoryOwner, f.directoryVersion
 	addresses := f.hub.listRecipients(now, f.storedAddresses)
 	if f.writerAddress != "" && !slices.Contains(addresses, f.writerAddress) {
 		addresses = append(addresses, f.writerAddress)

@@ -23,6 +23,7 @@ type Hub struct {
 	restrictions []*restriction
 	speakers     protocol.Speakers
 	lastRevision uint64
+	versions     directoryVersions
 	// openRetryTimes holds, by region, when a section may be opened again, after no node has taken one.
 	openRetryTimes map[string]eventloop.Time
 	// joinTimes holds, by region, the admissions of the last openLeadTime in a room that needs further sections.
@@ -164,8 +165,13 @@ func (h *Hub) updateDirectory() {
 	if len(directory.States) == 1 && h.directory == nil {
 		return
 	}
-	speakers := h.Media.GetSpeakers()
-	if h.setDirectory(directory) || !reflect.DeepEqual(speakers, h.speakers) {
+	speakers, previous := h.Media.GetSpeakers(), h.directory
+	isChanged := h.setDirectory(directory)
+	if isChanged {
+		h.service.directoryVersion++
+		h.versions.recordChange(previous, directory, h.service.directoryVersion)
+	}
+	if isChanged || !reflect.DeepEqual(speakers, h.speakers) {
 		h.speakers = speakers
 		for s := range h.sections.IterateValues() {
 			s.isChanged = true
@@ -228,10 +234,8 @@ func (h *Hub) sendFeeds() {
 
 func (s *remoteSection) sendFeed() {
 	h, now := s.hub, s.hub.loop.Now()
-	feed := &wire.SectionFeed{Name: s.getName(), Directory: h.directory, Speakers: h.speakers, Position: s.getPosition()}
-	if feed.Directory == nil {
-		feed.Directory = &wire.SectionDirectory{States: []wire.SectionState{h.describeSelf()}}
-	}
+	feed := &wire.SectionFeed{Name: s.getName(), Speakers: h.speakers, Position: s.getPosition()}
+	s.addDirectory(feed)
 	if feed.Position != (roster.FeedPosition{}) {
 		isUnconfirmed := s.status == nil || s.status.Position != feed.Position
 		if s.sentRevision != s.revision || isUnconfirmed && now.Sub(s.rosterTime) >= messageInterval {

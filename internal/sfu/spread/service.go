@@ -11,7 +11,7 @@
 //   - A restriction is enforced only once each section that may serve one of its members has stored it, and its own
 //     ledger says so.
 //   - A section is unlisted only after it has committed an empty roster without an unacknowledged leave.
-//   - Messages are whole states, and silence changes no answer. A silent section's members do not time out.
+//   - Each message makes up for the earlier ones, and silence changes no answer. A silent section's members do not time out.
 //   - A room that has never had a further section sends nothing.
 package spread
 
@@ -69,6 +69,8 @@ type Service struct {
 	Config
 	// key is zero until a room spans nodes.
 	key relay.Key
+	// directoryVersion is the latest of any Hub.
+	directoryVersion uint64
 }
 
 func (s *Service) getKey() relay.Key {
