@@ -24,6 +24,8 @@ const (
 	inheritedOfferTimeout = 3 * time.Second
 	// credentialTimeout bounds how long a silent standby delays an offer, and so the protection by the other.
 	credentialTimeout = 100 * time.Millisecond
+	// maxPreviousGenerations bounds the replicated credentials of a client that answers offers, and acknowledges no nomination.
+	maxPreviousGenerations = 4
 )
 
 // startGeneration creates ICE credentials for an offer that lists standbyEpochs. They reach the
@@ -32,7 +34,7 @@ func (s *Session) startGeneration(standbyEpochs []profile.Epoch, isNominationHel
 	state, previous := s.state, s.state.ICE
 	if previous.RemoteUsername != "" {
 		previous.IsNominationHeld = false
-		state.PreviousICE = append(slices.Clip(state.PreviousICE), previous)
+		state.PreviousICE = limitGenerations(append(slices.Clip(state.PreviousICE), previous), s.checkedGeneration)
 	}
 	state.ICE = mediaplane.ICEGeneration{
 		Generation: previous.Generation + 1 + state.GenerationJump, IsNominationHeld: isNominationHeld,
@@ -44,6 +46,19 @@ func (s *Session) startGeneration(standbyEpochs []profile.Epoch, isNominationHel
 	if s.negotiator.superseded == nil {
 		s.negotiator.UpdateWorker()
 	}
+}
+
+// limitGenerations removes the oldest of too many, except the two that may carry media: the first, which
+// was nominated last, and checkedGeneration.
+func limitGenerations(generations []mediaplane.ICEGeneration, checkedGeneration uint32) []mediaplane.ICEGeneration {
+	if len(generations) <= maxPreviousGenerations {
+		return generations
+	}
+	index := 1
+	if generations[index].Generation == checkedGeneration {
+		index++
+	}
+	return slices.Delete(generations, index, index+1)
 }
 
 func (s *Session) listStandbyEpochs() (epochs []profile.Epoch) {
