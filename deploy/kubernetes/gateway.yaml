@@ -48,6 +48,10 @@ spec:
           ports:
             - {name: http, containerPort: 7880}
             - {name: monitoring, containerPort: 7889}
+          # A gateway closes its listener at SIGTERM, and Kubernetes removes the pod from the Service concurrently.
+          lifecycle:
+            preStop:
+              sleep: {seconds: 10}
           readinessProbe:
             httpGet: {path: /readyz, port: monitoring}
             periodSeconds: 2

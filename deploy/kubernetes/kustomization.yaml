@@ -1,3 +1,4 @@
+# First install deploy/systemd/steadycall.sysctl on every host. Pods inherit BBR from their host, and cannot raise rmem_max.
 # steadycall keygen deploy/kubernetes/secrets
 # kubectl apply --kustomize deploy/kubernetes
 apiVersion: kustomize.config.k8s.io/v1beta1
