@@ -66,6 +66,7 @@ type Config struct {
 type Scanner struct {
 	config   Config
 	step     int
+	rooms    roster.RoomLister
 	releases releaseTracker
 	// queriedOwners holds, by room, the owners that the latest step has asked.
 	queriedOwners map[string]roster.Grant
@@ -74,7 +75,7 @@ type Scanner struct {
 // Start returns a Scanner that takes one step every Interval.
 func Start(config Config) *Scanner {
 	s := &Scanner{
-		config: config,
+		config: config, rooms: roster.RoomLister{Store: config.Store},
 		// The first step follows from the wall clock, so that a restarted node continues its scan.
 		step:     int(uint64(config.Loop.GetWallTime()) / uint64(Interval) % stepCount),
 		releases: releaseTracker{loop: config.Loop, observations: map[string]releaseObservation{}},
@@ -106,7 +107,7 @@ func (s *Scanner) scanShare(first, last uint64) {
 		}
 		s.cleanRooms(headers, expiries)
 	}
-	roster.ListRooms(s.config.Store, start, end, handleRooms)
+	s.rooms.ListRooms(start, end, handleRooms)
 }
 
 // getBucket returns the bucket of rooms at a position of the ring.
