@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/pion/rtp"
@@ -25,6 +26,8 @@ const (
 	windowMillis = int64(WindowLength / time.Millisecond)
 	// Every window is checked, in steps of a millisecond; one in windowSampleMillis is recorded.
 	windowSampleMillis = 500
+	// reorderMillis is how long a packet waits for those that the node sent before it. A 16-bit send time can denote no longer delay.
+	reorderMillis = 1 << 15
 	// maxUnstampedAge is how long a packet without a send time waits for the next packet that has one.
 	maxUnstampedAge = time.Second
 )
@@ -83,22 +86,30 @@ func (n *nodeTraffic) rejectEstimate(at time.Duration, description string) {
 	n.hasInvalidEstimate = true
 }
 
-// bitrateWindow slides the window of promise 4 along the node's own clock, so
-// that a delay between the node and the link cannot bunch packets into it.
+// bitrateWindow slides the window of promise 4 along the node's own clock, so that neither
+// delay nor reordering between the node and the link can move a stamped packet into another window.
 type bitrateWindow struct {
 	recorder *Recorder
 	node     *nodeTraffic
-	// ring has one entry for each millisecond of the window. It is nil until the first estimate.
+
+	// The send times count milliseconds from firstStamp, that of the first stamped packet to arrive.
+	firstStamp uint16
+	// newestSendTime is the highest of a stamped packet, and origin is the local time of send time 0, as that packet implies it.
+	newestSendTime int64
+	origin         time.Duration
+	// currentSendTime is the highest of a packet that arrived while the node was current.
+	currentSendTime int64
+	unstamped       []unstampedPacket
+	// pending holds the packets that are not in the ring yet, by send time. It is nil until the first estimate.
+	pending []sentPacket
+
+	// ring has one entry for each millisecond of the window. It is nil until a packet leaves pending.
 	ring *[windowMillis]windowEntry
-	// tick is the newest millisecond in the ring, counted from the first estimate.
-	tick                 int64
+	// tick is the newest millisecond in the ring, counted from firstSendTime.
+	tick, firstSendTime  int64
 	estimate             uint16
 	byteSum, estimateSum int64
 	nextViolationTick    int64
-	firstStamp           uint16
-	// origin is the local time of tick 0, as the latest stamped packet implies it.
-	origin    time.Duration
-	unstamped []unstampedPacket
 }
 
 type windowEntry struct {
@@ -111,67 +122,106 @@ type unstampedPacket struct {
 	size int
 }
 
-func (w *bitrateWindow) getTick(at time.Duration) int64 { return (at - w.origin).Milliseconds() }
+type sentPacket struct {
+	// origin is that of the bitrateWindow at the packet's arrival.
+	origin   time.Duration
+	sendTime int32
+	// estimate is 0 for a packet without a send time.
+	size, estimate uint16
+}
+
+func (w *bitrateWindow) getSendTime(at time.Duration) int64 { return (at - w.origin).Milliseconds() }
 
 func (w *bitrateWindow) addStamped(at time.Duration, size int, estimate, stamp uint16) {
-	if w.ring == nil {
-		w.ring, w.firstStamp, w.origin = new([windowMillis]windowEntry), stamp, at
+	if w.pending == nil {
+		w.firstStamp, w.origin = stamp, at
 	}
-	expected := w.getTick(at)
-	tick := expected + int64(int16(stamp-w.firstStamp-uint16(expected)))
-	w.flushUnstamped(tick)
-	w.origin = at - time.Duration(tick)*time.Millisecond
-	w.addBytes(tick, size)
-	entry := &w.ring[w.tick%windowMillis]
-	w.estimateSum += int64(estimate) - int64(entry.estimate)
-	entry.estimate, w.estimate = estimate, estimate
+	expected := w.getSendTime(at)
+	sendTime := expected + int64(int16(stamp-w.firstStamp-uint16(expected)))
+	if sendTime >= w.newestSendTime {
+		w.flushUnstamped(sendTime)
+		w.newestSendTime, w.origin = sendTime, at-time.Duration(sendTime)*time.Millisecond
+	}
+	w.enqueuePacket(sendTime, size, estimate)
 }
 
 // addUnstamped counts a packet without a send time. Before the node's first
 // estimate there is nothing to compare it with.
 func (w *bitrateWindow) addUnstamped(at time.Duration, size int) {
-	if w.ring == nil {
+	if w.pending == nil {
 		return
 	}
 	if len(w.unstamped) > 0 && at-w.unstamped[0].at > maxUnstampedAge {
-		w.flushUnstamped(w.getTick(at))
+		w.flushUnstamped(w.getSendTime(at))
 	}
 	w.unstamped = append(w.unstamped, unstampedPacket{at, size})
 }
 
-func (w *bitrateWindow) flushUnstamped(maxTick int64) {
+func (w *bitrateWindow) flushUnstamped(maxSendTime int64) {
 	for _, packet := range w.unstamped {
-		w.addBytes(min(w.getTick(packet.at), maxTick), packet.size)
+		w.enqueuePacket(min(w.getSendTime(packet.at), maxSendTime), packet.size, 0)
 	}
 	w.unstamped = w.unstamped[:0]
 }
 
-func (w *bitrateWindow) addBytes(tick int64, size int) {
+// enqueuePacket inserts a packet into pending, and counts those that are reorderMillis older.
+func (w *bitrateWindow) enqueuePacket(sendTime int64, size int, estimate uint16) {
+	if w.node.isCurrent {
+		w.currentSendTime = max(w.currentSendTime, sendTime)
+	}
+	index := len(w.pending)
+	for index > 0 && int64(w.pending[index-1].sendTime) > sendTime {
+		index--
+	}
+	w.pending = slices.Insert(w.pending, index, sentPacket{w.origin, int32(sendTime), uint16(size), estimate})
+	for int64(w.pending[0].sendTime) < sendTime-reorderMillis {
+		w.countPacket(w.pending[0])
+		w.pending = w.pending[1:]
+	}
+}
+
+// countPacket advances the ring to the packet's send time, and adds the packet.
+func (w *bitrateWindow) countPacket(packet sentPacket) {
+	if w.ring == nil {
+		w.ring, w.firstSendTime = new([windowMillis]windowEntry), int64(packet.sendTime)
+	}
+	w.advanceRing(int64(packet.sendTime)-w.firstSendTime, packet.origin)
+	entry := &w.ring[w.tick%windowMillis]
+	entry.bytes += uint32(packet.size)
+	w.byteSum += int64(packet.size)
+	if packet.estimate != 0 {
+		w.estimateSum += int64(packet.estimate) - int64(entry.estimate)
+		entry.estimate, w.estimate = packet.estimate, packet.estimate
+	}
+}
+
+func (w *bitrateWindow) advanceRing(tick int64, origin time.Duration) {
 	for w.tick < tick {
-		w.checkWindow()
+		w.checkWindow(origin)
 		w.tick++
 		entry := &w.ring[w.tick%windowMillis]
 		w.byteSum -= int64(entry.bytes)
 		w.estimateSum += int64(w.estimate) - int64(entry.estimate)
 		*entry = windowEntry{estimate: w.estimate}
 	}
-	w.ring[w.tick%windowMillis].bytes += uint32(size)
-	w.byteSum += int64(size)
 }
 
-// close checks the last window, which for a short term extends past its last packet.
+// close checks the remaining windows. For a short term, the last extends past its last packet.
 func (w *bitrateWindow) close() {
-	if w.ring == nil {
+	if w.pending == nil {
 		return
 	}
 	w.node.isCurrent = false
-	w.flushUnstamped(w.getTick(w.recorder.getElapsed()))
-	w.addBytes(max(w.tick+1, windowMillis), 0)
+	w.flushUnstamped(w.getSendTime(w.recorder.getElapsed()))
+	for _, packet := range w.pending {
+		w.countPacket(packet)
+	}
+	w.advanceRing(max(w.tick+1, windowMillis), w.origin)
 }
 
 // checkWindow checks the window that ends with the current tick. Overrunning
 // windows that overlap count as one violation.
-func (w *bitrateWindow) checkWindow() {
+func (w *bitrateWindow) checkWindow(origin time.Duration) {
 	if w.tick < windowMillis-1 {
 		return
 	}
@@ -181,12 +231,12 @@ func (w *bitrateWindow) checkWindow() {
 		record.PeakWindowRatio = sentBits / estimatedBits
 	}
 	isViolation := sentBits > MaxWindowRatio*estimatedBits && w.tick >= w.nextViolationTick
-	isSample := w.tick%windowSampleMillis == windowSampleMillis-1 && w.node.isCurrent
+	isSample := w.tick%windowSampleMillis == windowSampleMillis-1 && w.firstSendTime+w.tick < w.currentSendTime
 	if !isViolation && !isSample {
 		return
 	}
 	window := Window{
-		EndAt: w.origin + time.Duration(w.tick+1)*time.Millisecond,
+		EndAt: origin + time.Duration(w.firstSendTime+w.tick+1)*time.Millisecond,
 		Sent:  bwe.Bitrate(sentBits / WindowLength.Seconds()), Estimate: bwe.Bitrate(estimatedBits / WindowLength.Seconds()),
 	}
 	if isSample {
