@@ -6,7 +6,7 @@ import { SteadycallError } from './errors.js';
 import { SOURCES } from './protocol.js';
 import { PublishingAnnouncer } from './publishing.js';
 import { RosterSequencer } from './roster.js';
-import { Signalling } from './signalling.js';
+import { Signalling, shuffleLaterUrls } from './signalling.js';
 import { SUPPORTS_FALLBACK } from './video-frames.js';
 
 /** Every Join and Resume declares these. */
@@ -67,7 +67,7 @@ export class Membership {
     this.#handler = handler;
     this.#announcer = new PublishingAnnouncer(this.send, handler.getPublishing());
     const requestId = crypto.getRandomValues(new Uint32Array(4)).join('-');
-    this.signalling = new Signalling(gatewayUrls, {
+    this.signalling = new Signalling(shuffleLaterUrls(gatewayUrls), {
       createFirstMessage: (attempt) => {
         this.mayHaveJoined = true;
         if (this.#resumeToken) return this.#createResume(attempt);

@@ -63,6 +63,20 @@ export function getSignallingUrl(gatewayUrl) {
 }
 
 /**
+ * Returns the first URL, and then the others in a random order. In a common order, all clients of a failed gateway
+ * would move to the same one.
+ * @param {string[]} gatewayUrls
+ */
+export function shuffleLaterUrls(gatewayUrls) {
+  const urls = [...gatewayUrls];
+  for (let index = urls.length - 1; index > 1; index--) {
+    const otherIndex = 1 + Math.floor(Math.random() * index);
+    [urls[index], urls[otherIndex]] = [urls[otherIndex], urls[index]];
+  }
+  return urls;
+}
+
+/**
  * Returns the URL for a retry in Firefox, which delays a connection by up to a minute after repeated failures of the same
  * host, port and path. Percent-encoded letters make an equivalent path that has not failed (RFC 3986, 2.3).
  * @param {string} url

@@ -153,8 +153,11 @@ func (c *Cluster) SelectGateways(member *Participant, gatewayRegions []int) []in
 				candidates = append(candidates, index)
 			}
 		}
-		for offset := range min(gatewaysPerRegion, len(candidates)) {
-			gateways = append(gateways, candidates[(member.Index+offset)%len(candidates)])
+		// The quotient selects among the remaining candidates, so the members of one gateway spread evenly over the others.
+		for choice, count := member.Index, 0; count < gatewaysPerRegion && len(candidates) > 0; count++ {
+			index := choice % len(candidates)
+			gateways, choice = append(gateways, candidates[index]), choice/len(candidates)
+			candidates = slices.Delete(candidates, index, index+1)
 		}
 	}
 	return gateways

@@ -170,3 +170,17 @@ func TestAudienceSendsNoMedia(t *testing.T) {
 		}
 	}
 }
+
+func TestMembersOfOneGatewaySpreadOverTheOthers(t *testing.T) {
+	cluster := Cluster{Regions: []Region{{RoundTrips: []time.Duration{0}}}}
+	var memberCounts [5][5]int
+	for index := range 1000 {
+		gateways := cluster.SelectGateways(&Participant{Index: index}, make([]int, 5))
+		memberCounts[gateways[0]][gateways[1]]++
+	}
+	for first, actual := range memberCounts {
+		expected := [5]int{50, 50, 50, 50, 50}
+		expected[first] = 0
+		checkEqual(t, "members by their second gateway", expected, actual)
+	}
+}
