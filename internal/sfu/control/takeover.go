@@ -122,6 +122,7 @@ func (r *ownedRoom) claimHeader() {
 						if err != nil {
 							retry(err)
 						} else if !r.isClosed {
+							r.logger.Info("takeover claim committed")
 							writer.HandleHolderAck(inherited.Owner, inherited.Version)
 							r.roster.ReconcileMembers(writer, func() { r.installWriter(header, writer) })
 						}

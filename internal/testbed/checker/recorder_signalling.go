@@ -41,6 +41,13 @@ type ConnectionRecorder struct {
 // NewConnection returns the recorder of a connection that the client has just dialled.
 func (r *Recorder) NewConnection() *ConnectionRecorder { return &ConnectionRecorder{recorder: r} }
 
+// HandleConnectionOpen records the end of a signalling connection's handshakes.
+func (r *Recorder) HandleConnectionOpen() {
+	if r.record.History.JoinAckAt == scenario.Forever {
+		r.record.Setup.ConnectionAt = r.getElapsed()
+	}
+}
+
 // HandleClientMessage records a message that the client hands to the connection.
 func (c *ConnectionRecorder) HandleClientMessage(message *protocol.ClientMessage) {
 	c.recorder.HandleClientMessage(message)

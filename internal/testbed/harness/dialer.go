@@ -28,6 +28,8 @@ type dialer struct {
 	uplinkTransit time.Duration
 	// distant is nil if every gateway is in the client's region.
 	distant DistantDialer
+	// handleOpen is called when a connection that the client has not closed ends its handshakes.
+	handleOpen func()
 	// addressGeneration counts address changes. A connection of an earlier one carries nothing.
 	addressGeneration int
 }
@@ -71,6 +73,9 @@ func (c *connection) runHandshake(roundTrips int, rawDelay time.Duration) {
 		return
 	}
 	c.isOpen = true
+	if !c.isClosed {
+		c.dialer.handleOpen()
+	}
 	for _, message := range c.unsent {
 		c.Send(message)
 	}

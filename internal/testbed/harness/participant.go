@@ -72,6 +72,7 @@ func NewParticipant(config ParticipantConfig) (*Participant, error) {
 
 	participant.dialer = &dialer{
 		raw: environment.Dialer, loop: environment.Loop, down: participant.down, up: participant.up, uplinkTransit: config.UplinkTransit,
+		handleOpen: func() { participant.client.HandleConnectionOpen() },
 	}
 	participant.dialer.distant, _ = config.Environment.Dialer.(DistantDialer)
 	issuer.raw, environment.Dialer, environment.Socket = participant.dialer, issuer, linkSocket{participant, config.Environment.Socket}

@@ -27,7 +27,9 @@ type serverNetwork struct {
 	gatewayRegions []int
 	// regionNetworks replaces nodes for an existing cluster.
 	regionNetworks []regionNetwork
-	cluster        *scenario.Cluster
+	// regionHosts indexes the regionNetworks of one address, so that a packet does not search hundreds of them.
+	regionHosts map[netip.Addr]*serverLink
+	cluster     *scenario.Cluster
 	// hasShapers means that a fault of the plan uses the processes' shapers.
 	hasShapers bool
 }

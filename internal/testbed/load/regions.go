@@ -25,7 +25,7 @@ func newRemoteNetwork(ctx context.Context, cluster *scenario.Cluster, networkTex
 	if len(networkTexts) == 0 {
 		return &serverNetwork{}, nil
 	}
-	network := &serverNetwork{cluster: cluster, gateways: map[string]*serverLink{}}
+	network := &serverNetwork{cluster: cluster, gateways: map[string]*serverLink{}, regionHosts: map[netip.Addr]*serverLink{}}
 	for _, text := range networkTexts {
 		name, prefixText, _ := strings.Cut(text, "=")
 		prefix, err := netip.ParsePrefix(prefixText)
@@ -33,7 +33,11 @@ func newRemoteNetwork(ctx context.Context, cluster *scenario.Cluster, networkTex
 		if err != nil || region < 0 {
 			return nil, fmt.Errorf("--region-networks: expected a region of cluster.regions and a prefix, such as eu=10.2.0.0/16, got %q", text)
 		}
-		network.regionNetworks = append(network.regionNetworks, regionNetwork{prefix, &serverLink{process: &devcluster.Process{}, region: region}})
+		link := &serverLink{process: &devcluster.Process{}, region: region}
+		network.regionNetworks = append(network.regionNetworks, regionNetwork{prefix, link})
+		if prefix.IsSingleIP() {
+			network.regionHosts[prefix.Addr()] = network.findRegionLink(prefix.Addr())
+		}
 	}
 	for _, signallingURL := range signallingURLs {
 		parsed, err := url.Parse(strings.Replace(signallingURL, "ws", "http", 1))
@@ -56,6 +60,9 @@ func newRemoteNetwork(ctx context.Context, cluster *scenario.Cluster, networkTex
 
 // findRegionLink returns the link of the first of regionNetworks that contains address, or nil.
 func (n *serverNetwork) findRegionLink(address netip.Addr) *serverLink {
+	if link := n.regionHosts[address.Unmap()]; link != nil {
+		return link
+	}
 	for _, network := range n.regionNetworks {
 		if network.prefix.Contains(address.Unmap()) {
 			return network.link

@@ -87,6 +87,10 @@
 //   - joins.refused: participants who got any refusal. Those admitted later count in admitted too, and the others in
 //     never_admitted.
 //   - join_periods: the figures of joins for each distinct join setting of the room groups, so that a surge shows alone.
+//   - joins.phases: consecutive parts of an admitted participant's first join, with retries. connection ends with the
+//     handshakes of TCP and WebSocket on the emulated link, commit with the acknowledgement, offer with the first offer, ice
+//     with the first selected pair, dtls with the first handshake, and audio as first_audio_p99_ms does. A phase that never
+//     ended is not counted. Under load, a real connection that opens later than the emulated one delays commit.
 //   - joins.first_audio_p99_ms, first_video_p99_ms: from the join request, where somebody was already speaking, or already
 //     publishing.
 //   - keyframes_per_sender_minute: key pictures, each counted once for all its layers.

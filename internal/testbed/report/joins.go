@@ -24,6 +24,8 @@ type Joins struct {
 	FirstAudioP99Millis *float64 `json:"first_audio_p99_ms"`
 	FirstVideoP50Millis *float64 `json:"first_video_p50_ms"`
 	FirstVideoP99Millis *float64 `json:"first_video_p99_ms"`
+	// Phases are in the order of a join.
+	Phases []JoinPhase `json:"phases"`
 }
 
 // JoinPeriod summarizes the joins of the rooms whose groups have the same "join" setting, such as a surge.
@@ -72,6 +74,7 @@ func summarizeJoins(subjects []*checker.Subject) (joins Joins) {
 		firstVideo.addMillis(getFirstVideoDelay(subject))
 	}
 	joins.AckP50Millis, joins.AckP99Millis, joins.AckMaxMillis = acks.getQuantile(0.5), acks.getQuantile(0.99), acks.getQuantile(1)
+	joins.Phases = summarizeJoinPhases(subjects)
 	joins.FirstVideoP50Millis = firstVideo.getQuantile(0.5)
 	joins.FirstAudioP99Millis, joins.FirstVideoP99Millis = firstAudio.getQuantile(0.99), firstVideo.getQuantile(0.99)
 	return joins
