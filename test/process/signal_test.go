@@ -35,7 +35,7 @@ func expectExitOnSignal(t *testing.T, waitForStart func(), arguments ...string) 
 func TestOneSignalCancelsABackupOrRestoreThatAwaitsTheStore(t *testing.T) {
 	s := newOperatorSecrets(t)
 	var archive bytes.Buffer
-	_, err := backup.Save(func(store.Transaction) (store.Result, error) { return store.Result{}, nil }, &archive)
+	_, err := backup.Save(func(store.Transaction) (store.Result, error) { return store.Result{HasSucceeded: true}, nil }, &archive)
 	requireNoError(t, err)
 	requireNoError(t, os.WriteFile(s.getPath("restore"), archive.Bytes(), 0o600))
 	for _, name := range []string{"backup", "restore"} {
