@@ -18,6 +18,8 @@ Comparing the invitation's `iat` with the revocation would depend on two gateway
 
 Refusing every guest of a removed host at the next reload would have been simpler. Those who were in the meeting at the removal are visible to the other hosts, so they may reload. One that had left is refused, which stops a host from preparing a second identity.
 
+An invitation also names the hosts who have invited its issuer. The first version did not, so a host could invite and promote itself, and keep an invitation of that second identity.
+
 A return token may name any of the identity's recent members. If it had to be the latest, a second holder who joins during the guest's reload would cost the guest its admission.
 
 **Cost.** A client that passes no return token waits again after a reload with an invitation, or is refused under the lock. So does a guest who closes the tab. Moving to another device needs a leave first.

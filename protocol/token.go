@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -90,6 +91,20 @@ type AccessClaims struct {
 type Issuer struct {
 	Identity      string `json:"sub"`
 	RosterVersion uint64 `json:"version"`
+	// Inviters is the EncodeChain of the host's own invitation, if it has joined with one.
+	Inviters string `json:"inviters,omitempty"`
+}
+
+// EncodeChain returns the identities of the host and of its inviters, escaped and separated by spaces.
+func (i Issuer) EncodeChain() string { return strings.TrimSpace(url.PathEscape(i.Identity) + " " + i.Inviters) }
+
+// ListIdentities returns the identities of EncodeChain.
+func (i Issuer) ListIdentities() []string {
+	identities := strings.Fields(i.EncodeChain())
+	for index := range identities {
+		identities[index], _ = url.PathUnescape(identities[index]) // An invalid escape yields "", which stands for the room.
+	}
+	return identities
 }
 
 // HashToken returns a short digest of the signed part of a verified token.

@@ -106,7 +106,7 @@ func newRecord(join *protocol.Join, claims protocol.AccessClaims, period protoco
 		Member:    protocol.Member{Identity: claims.Identity, Name: cmp.Or(claims.Name, join.Name), IsWaiting: claims.MustWait},
 		RequestID: join.RequestID, Rights: claims.Rights, HasAudienceToken: claims.IsAudience, IsSignallingOnly: join.IsSignallingOnly,
 		VideoSlots: cmp.Or(join.VideoSlots, protocol.DefaultVideoSlots), Token: period, JoinAttempt: join.Attempt,
-		TokenDigest: protocol.HashToken(join.Token),
+		TokenDigest: protocol.HashToken(join.Token), Inviters: claims.Issuer.EncodeChain(),
 	}
 	if claims.Rights.CanPublish {
 		record.Publishing = join.Publishing

@@ -146,6 +146,8 @@ type Record struct {
 	Token protocol.TokenPeriod `json:"token,omitzero"`
 	// TokenDigest is the protocol.HashToken of that token. An older program writes none.
 	TokenDigest string `json:"tokenDigest,omitempty"`
+	// Inviters is the protocol.Issuer.EncodeChain of that token, or empty.
+	Inviters string `json:"inviters,omitempty"`
 	// Region is the token's claim or that of the join's gateway. It is empty in a cluster without regions.
 	Region string `json:"region,omitempty"`
 	// DemotedRights are those that a demotion has removed. Rights lacks them.

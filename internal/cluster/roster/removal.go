@@ -45,8 +45,13 @@ func (w *Writer) StageRevocation(identity string, token protocol.TokenPeriod, no
 }
 
 // FindInvitationRevocation returns the roster version at which the invitations of issuer became void, or 0 if they are valid.
+// That includes the revocation of a host who has invited the issuer, and who may be the same person.
 func (w *Writer) FindInvitationRevocation(issuer protocol.Issuer) (version uint64) {
-	for _, key := range []Removal{{Identity: issuer.Identity}, newOverrideKey(issuer.Identity), {}} {
+	keys := []Removal{{}}
+	for _, identity := range issuer.ListIdentities() {
+		keys = append(keys, Removal{Identity: identity}, newOverrideKey(identity))
+	}
+	for _, key := range keys {
 		if removal := w.getRemoval(key); w.isActive(removal) && issuer.RosterVersion <= removal.LastInvitationVersion {
 			version = max(version, removal.LastInvitationVersion)
 		}

@@ -27,7 +27,7 @@ func NewInvitation(staged *roster.State, hostID protocol.MemberID) protocol.Acce
 	host := staged.GetMember(hostID)
 	return protocol.AccessClaims{
 		Rights: host.Rights.Subtract(protocol.Rights{IsHost: true}), MustWait: staged.GetMeeting().HasWaitingRoom,
-		Issuer: protocol.Issuer{Identity: host.Identity, RosterVersion: staged.GetVersion()},
+		Issuer: protocol.Issuer{Identity: host.Identity, RosterVersion: staged.GetVersion(), Inviters: host.Inviters},
 	}
 }
 

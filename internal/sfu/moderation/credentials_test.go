@@ -203,3 +203,19 @@ func TestOnlyAHostsAdmissionOverridesMustWait(t *testing.T) {
 		checkEqual(t, "the second join after an admission", "admitted", describeJoin(m.reloadClient(m.reloadClient(guest))))
 	})
 }
+
+func TestRemovalVoidsTheInvitationsOfAHostsGuests(t *testing.T) {
+	t.Parallel()
+	m := startMeeting(t, 0, 0)
+	first := m.startClient(func(c *client) { c.Claims.Identity, c.Claims.Rights.IsHost = "a b%", true })
+	last := first
+	for range 2 {
+		guest := m.joinWithToken(m.createInvitation(last), "")
+		m.checkCommand(last, command{Action: protocol.ActionPromote, Identity: guest.Claims.Identity, Rights: hostRight}, "")
+		last = guest
+	}
+	token := m.createInvitation(last)
+	m.runHostCommands(command{Action: protocol.ActionRemove, Identity: first.Claims.Identity})
+	checkEqual(t, "the earlier invitation", "invalid-token", describeJoin(m.joinWithToken(token, "")))
+	checkEqual(t, "a later invitation", "admitted", describeJoin(m.joinWithToken(m.createInvitation(last), "")))
+}

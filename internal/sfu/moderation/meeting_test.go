@@ -134,3 +134,11 @@ func TestSyncReturnsNoChangeFromBeforeTheJoin(t *testing.T) {
 		}
 	})
 }
+
+func TestHostCannotRemoveAMemberOfAnEarlierMeeting(t *testing.T) {
+	t.Parallel()
+	m := startMeeting(t, 0, 1)
+	m.endByAPI(false)
+	m.checkCommand(m.joinWithNewToken(m.host), command{Action: protocol.ActionRemove, Identity: m.guests[0].Claims.Identity}, protocol.ErrorNotFound)
+	checkEqual(t, "the join with its token", "admitted", describeJoin(m.joinWithToken(m.guests[0].Join.Token, "")))
+}

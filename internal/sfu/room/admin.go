@@ -142,7 +142,11 @@ func (r *Room) stageEnd(command roster.CommandID, isUnannounced bool, reply func
 func (r *Room) removeIdentity(request *wire.AdminRequest, reply func(wire.AdminReply)) {
 	staged, wasPresent := r.writer.Staged, r.wasTargetPresent(request)
 	// A former member's tokens are revoked too. A further delivery of request has the same WallTime, and so adds none.
-	record, _ := r.findTarget(request)
+	record, leave := r.findTarget(request)
+	if request.Command.SenderID != 0 && leave != nil && leave.Version <= staged.GetMeeting().StartVersion {
+		// A host learns nothing of an earlier meeting.
+		record = nil
+	}
 	if record != nil {
 		r.writer.StageRevocation(record.Identity, record.Token, request.WallTime.ToStandard().UnixMilli())
 		moderation.RevokePromotion(r.writer, record.Identity)
