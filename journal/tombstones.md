@@ -38,3 +38,12 @@ That is the limit below. A tombstone for a holder proves nothing, since the owne
 so a tombstone that only a cut-off gateway has can come too late.
 
 **Cost.** Each tombstone is one put and one delete, sent to the gateways and one cell. A revocation in a long-ended room no longer survives a rolling restart and a loss; the generation refuses its token.
+
+## A later attempt at the limit
+
+A restored backup now refuses the resumes of its members, so the same rule was tried for every room that has not provably kept its history. It takes three lines.
+Eleven tests of store losses then failed, among them `TestRandomStoreLossesLoseNoChange` and `TestLargeMessagesSurviveALossOfTheStoreWithTheOwner`.
+The loss of the store and one holder is promised to keep a call, and such a room can prove nothing. The attempt was not kept.
+
+It would not close the limit either. If an outdated disk survives and no process does, every input equals that of a restart without a loss (`TestOutdatedDiskThatIsTheOnlySurvivorRevivesNobody`).
+Only ending every call at each restart of the cluster would.

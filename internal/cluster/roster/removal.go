@@ -30,6 +30,8 @@ type Removal struct {
 	Expiry          storeclock.Time `json:"clockExpiry"`
 	// LastInvitationVersion refuses the invitations that Identity, or any host, has created up to that roster version.
 	LastInvitationVersion uint64 `json:"lastInvitation,omitzero"`
+	// MemberID is that of the latest member of Identity that was removed, or 0.
+	MemberID protocol.MemberID `json:"member,omitzero"`
 	// Override, unless it is zero, makes this a record that refuses only those invitations.
 	Override Override `json:"override,omitzero"`
 }
@@ -37,11 +39,20 @@ type Removal struct {
 // StageRevocation refuses the tokens that identity has at the wall time nowMillis. It has joined with token. It removes no member.
 func (w *Writer) StageRevocation(identity string, token protocol.TokenPeriod, nowMillis int64) {
 	removal := w.newRevocation(identity, token, w.Staged.version, nowMillis)
-	if present := w.Staged.GetMember(w.Staged.FindIdentity(identity)); present != nil && present.Token.IssueMillis > removal.LastIssueMillis {
+	switch present := w.Staged.GetMember(w.Staged.FindIdentity(identity)); {
+	case present == nil:
+	case present.Token.IssueMillis <= removal.LastIssueMillis:
+		removal.MemberID = present.ID
+	default:
 		// The identity has joined with a later token, whose invitations stay valid.
 		removal.LastInvitationVersion = uint64(present.ID) - 1
 	}
 	w.stageRemoval(removal)
+}
+
+// HasRemovalOf reports whether a committed Removal names the member with id. That outlasts its leave in the log.
+func (w *Writer) HasRemovalOf(id protocol.MemberID) bool {
+	return slices.ContainsFunc(w.removals, func(removal Removal) bool { return removal.MemberID == id })
 }
 
 // FindInvitationRevocation returns the roster version at which the invitations of issuer became void, or 0 if they are valid.
@@ -160,7 +171,7 @@ func (r Removal) hasSameKey(other Removal) bool { return compareRemovals(r, othe
 // mergeTimes returns the Removal that refuses what r or other does. Both have the same key, or other is zero.
 func (r Removal) mergeTimes(other Removal) Removal {
 	r.LastIssueMillis, r.Expiry = max(r.LastIssueMillis, other.LastIssueMillis), max(r.Expiry, other.Expiry)
-	r.LastInvitationVersion = max(r.LastInvitationVersion, other.LastInvitationVersion)
+	r.LastInvitationVersion, r.MemberID = max(r.LastInvitationVersion, other.LastInvitationVersion), max(r.MemberID, other.MemberID)
 	if other.Override.Serial > r.Override.Serial {
 		r.Override = other.Override
 	}

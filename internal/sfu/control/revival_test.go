@@ -11,6 +11,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -47,6 +48,17 @@ func TestOutdatedOwnerRevivesNobodyAfterEveryLaterCopyIsDestroyed(t *testing.T) 
 			})
 		}
 	}
+}
+
+func TestOutdatedDiskThatIsTheOnlySurvivorRevivesNobody(t *testing.T) {
+	expectedfailure.Mark(t, "no process remembers the removal, so the state equals that after a restart without a loss")
+	c := controltest.New(t, controltest.Options{})
+	member := c.StartRoom(room, 1)[0]
+	image := c.Database.Clone()
+	checkOperationCode(t, c, "remove", member, "")
+	restartWithStore(c, image)
+	c.Loop.RunFor(5 * time.Second)
+	checkResumeIsNotConfirmed(t, c, c.Gateways[0], member)
 }
 
 func TestMembersLearnThatOnlyAnOutdatedCopyIsLeft(t *testing.T) {

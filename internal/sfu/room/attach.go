@@ -94,6 +94,9 @@ func (r *Room) newLeftError(record *roster.Record) *protocol.Error {
 	if isIssuedAgain || uint64(record.ID) > r.rosterVersion || r.writer.GetHeader().LostVersions.Contains(uint64(record.ID)) {
 		return protocol.NewLeftError(record.ID, protocol.LeaveRosterLost)
 	}
+	if r.writer.HasRemovalOf(record.ID) {
+		return protocol.NewLeftError(record.ID, protocol.LeaveRemoved)
+	}
 	return protocol.NewLeftError(record.ID, protocol.LeaveTimeout)
 }
 

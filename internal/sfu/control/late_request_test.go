@@ -1,0 +1,50 @@
+package control_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
+	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
+	"github.com/curvato/steadycall/protocol"
+)
+
+// expireLog lets the present changes leave the log of the room of member.
+func expireLog(c *cluster, member *client) {
+	c.Loop.RunFor(roster.Retention + time.Minute)
+	// The log keeps the change before the first whose webhook is outstanding.
+	for _, isOn := range []bool{false, true} {
+		member.Publish(protocol.Publishing{Camera: isOn})
+		c.Loop.RunFor(time.Second)
+	}
+	c.WaitUntil(0, "the log has only those updates", func() bool { return len(c.ReadRoster(room).Changes) == 2 })
+}
+
+func TestRemovedMemberLearnsItsReasonAfterTheLogHasExpired(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{})
+	members := c.StartRoom(room, 2)
+	members[0].IsOffline = true
+	checkOperationCode(t, c, "remove", members[0], "")
+	expireLog(c, members[1])
+	members[0].IsOffline = false
+	c.Loop.RunFor(5 * time.Second)
+	checkLeaveReason(t, members[0], protocol.LeaveRemoved)
+}
+
+func TestJoinThatIsRepeatedAfterTheLogHasExpiredAddsNoMember(t *testing.T) {
+	expectedfailure.Mark(t, "only the log has the requestId of a former member")
+	c := controltest.New(t, controltest.Options{})
+	member, former := c.StartRoom(room, 1)[0], c.NewClient(room)
+	former.AccessToken, _ = c.Keyring.SignAccessTokenAt(former.Claims, c.GetWallTime(), c.GetWallTime().Add(time.Hour))
+	c.WaitUntil(time.Second, "the member has joined", former.Start().IsConfirmed)
+	former.Leave()
+	expireLog(c, member)
+	socket := c.Dial(c.Gateways[0])
+	socket.Send(protocol.ClientMessage{Join: &former.Join})
+	c.Loop.RunFor(time.Second)
+	if answer := socket.Received[0]; answer.Error == nil || answer.Error.Code != protocol.ErrorLeft {
+		t.Errorf("the repeated join got %s, expected left", answer.Encode())
+	}
+}
