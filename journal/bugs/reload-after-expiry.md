@@ -8,4 +8,4 @@
 
 **Fix.** A return continues a present member, or one that has left within 10 minutes. The page saves the token when it has joined.
 
-**Tests.** `TestMemberReloadsAfterItsTokenHasExpired`, and the guest's reload in `test/browser/moderation.test.js`.
+**Tests.** `TestMemberReloadsAfterItsTokenHasExpired`, and `test/browser/reload.test.js`.
