@@ -9,3 +9,4 @@
 - **Cost:** 4 bytes a packet, up to 128 KB a stream, and 16 bytes for each packet of the last 33 s.
 - **Still by arrival:** RTCP, STUN and resends of audio have no send time of their own. A backlog of those alone could still fill a window.
 - **Tests:** `delayed_packets_test.go` in the checker.
+- **Rerun:** the tester's case now shows no violation.

@@ -7,3 +7,4 @@
 - **Cost:** a browser whose first gateway answered within 150 ms has ranked no other, so it may now resume at a distant one although its list had a near one second.
   Nothing moves connections back to a restarted gateway; new joins fill it.
 - **Tests:** `TestMembersOfOneGatewaySpreadOverTheOthers` and `test/web/gateway-order.test.js`.
+- **Rerun:** in the tester's case the fullest gateway now has 250 connections, and no join is refused.
