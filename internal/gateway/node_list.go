@@ -36,6 +36,8 @@ type NodeSummary struct {
 	IsFull bool `json:"full"`
 	// IsRegistered is false once the node has finished a drain, or has been down for unregisterDelay.
 	IsRegistered bool `json:"registered"`
+	// IsRetired means that the process has announced its exit, or that an operator has retired it.
+	IsRetired bool `json:"retired"`
 	// Coverage is nil unless the node has reported it for this request.
 	Coverage *wire.Coverage `json:"coverage"`
 }
@@ -107,6 +109,8 @@ func (g *Gateway) ListAllNodes() []NodeSummary {
 		if link := g.links.Get(node.Address); link != nil && link.peer.AnsweredTime >= known.closeTime {
 			summary.IsUp, summary.Load, answeredTime = link.peer.IsUp(nodeTimeout), link.peer.Load, link.peer.AnsweredTime
 		}
+		record := g.registry.GetRecord(node.Address)
+		summary.IsRetired = record == nil || record.State == registry.StateRetired
 		isReplaced := !summary.IsUp && startTimes[node.Name] > max(answeredTime, known.startTime)
 		if g.registry.GetNode(node.Address) == nil && !isReplaced {
 			summaries = append(summaries, summary)

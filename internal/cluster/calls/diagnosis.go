@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 
 	"github.com/curvato/steadycall/internal/media/quality"
 	"github.com/curvato/steadycall/protocol"
@@ -51,7 +52,11 @@ const (
 	// minLostSilence at the end of a call exceeds the time from a client's last packet until its leave.
 	minLostSilence quality.Millis = 3000
 	// The severity of a finding is the share of the call that it has interrupted. These weights rank those that interrupt nothing.
-	limitWeight, lossWeight, distanceSeverity = 0.02, 0.2, 0.005
+	limitWeight, reductionWeight, lossWeight, distanceSeverity = 0.02, 0.015, 0.2, 0.005
+	// A closed laptop ends a call as a failed network does, so vanishedSeverity is below that of any measured fault of a link.
+	vanishedSeverity = 0.003
+	// Video that senders have reduced is a finding from minReducedShare of the tile time. One coarse tile is enough.
+	minReducedShare = 0.5
 )
 
 type finding struct {
@@ -82,14 +87,17 @@ func (c *Call) diagnose(summary *Summary, totals *quality.Sample) (cause Cause, 
 	case summary.MeasuredMillis == 0:
 		return CauseUnknown, []string{"No media was measured: the call was very short, or no media path reached the member, as behind a firewall."}
 	}
-	d.addOutages()
+	d.addOutage()
 	d.addServers()
 	d.addFrozenVideo()
+	d.addReducedVideo()
 	d.addLink(CauseDownlink, &totals.Downlink, summary.Downlink, "so it received smaller video")
 	d.addLink(CauseUplink, &totals.Uplink, summary.Uplink, "so the others received smaller or frozen video")
 	rtt := getOrZero(summary.RTTMillis)
 	d.addFinding(rtt >= NoticeableRTTMillis, CauseDistance, distanceSeverity, "The round trip between the member and the server took %d ms.", rtt)
 	d.addPlayback()
+	d.addFinding(c.Record.SilentTime >= minLostSilence || c.Reason == protocol.LeaveTimeout, CauseOutage, vanishedSeverity,
+		"The member stopped answering and did not return: its network went down, or its application or device stopped.")
 	d.addFinding(len(d.findings) == 0, CauseNone, 0, "Nothing noticeably limited the call.")
 	slices.SortStableFunc(d.findings, func(left, right finding) int { return cmp.Compare(right.severity, left.severity) })
 	for _, found := range d.findings {
@@ -111,10 +119,8 @@ func (d *diagnosis) getFrozenShare(duration quality.Millis) float64 {
 	return 0
 }
 
-func (d *diagnosis) addOutages() {
-	call, outageTime := d.call, d.totals.OutageTime
-	d.addFinding(call.Record.SilentTime >= minLostSilence || call.Reason == protocol.LeaveTimeout, CauseOutage, 1,
-		"The member stopped answering and did not return: its network went down, or its application or device stopped.")
+func (d *diagnosis) addOutage() {
+	outageTime := d.totals.OutageTime
 	d.addFinding(outageTime > 0, CauseOutage, d.getCallShare(outageTime),
 		"The network between the member and the server was down for about %.0f s.", float64(outageTime)/1000)
 }
@@ -151,11 +157,33 @@ func (d *diagnosis) addFrozenVideo() {
 	addFrozen(CauseDevice, times[quality.CauseClient], "because the member's application lacked a video slot or the codec")
 }
 
-// describeSender names a member only if the vote proves that it has caused a majority of the senders' time.
+func (d *diagnosis) addReducedVideo() {
+	totals := d.totals
+	share, sender := getOrZero(computeShare(totals.ReducedTime, totals.TileTime)), "other members"
+	switch {
+	case !d.isSenderProven(totals.ReducedTime):
+	case d.call.Record.SenderIdentity == "":
+		sender = fmt.Sprintf("member %d", totals.Sender.MemberID)
+	default:
+		sender = strconv.Quote(d.call.Record.SenderIdentity)
+	}
+	coarseShare := d.getCallShare(totals.CoarseTime)
+	isNoticeable := share >= minReducedShare && totals.ReducedTime >= minLimitedTime || isLimitNoticeable(totals.CoarseTime, coarseShare)
+	d.addFinding(isNoticeable, CauseSender, reductionWeight*max(share, coarseShare),
+		"%.0f%% of the video was smaller than requested, because the uplink of %s was too slow.", 100*share, sender)
+}
+
+// isSenderProven reports whether the vote's member has caused a majority of part, even if it has caused all the rest of the senders' time.
+func (d *diagnosis) isSenderProven(part quality.Millis) bool {
+	rest := d.totals.CauseTimes[quality.CauseSender] + d.totals.ReducedTime - part
+	return 2*(d.totals.Sender.Lead-rest) > part
+}
+
+// describeSender explains the frozen video that is due to senders.
 func (d *diagnosis) describeSender() string {
 	vote := d.totals.Sender
 	switch {
-	case 2*vote.Lead <= d.totals.CauseTimes[quality.CauseSender]:
+	case !d.isSenderProven(d.totals.CauseTimes[quality.CauseSender]):
 		return "the video of other members reached the server late or not at all"
 	case d.call.Record.SenderIdentity == "":
 		return fmt.Sprintf("the link, device or server of member %d delivered its video late or not at all", vote.MemberID)

@@ -57,3 +57,13 @@ func TestSilenceAtTheEndIsNoStall(t *testing.T) {
 		t.Errorf("expected a vanished member after 10 s without stall, actual %+v", summary)
 	}
 }
+
+func TestMeasuredLossOutranksATimeout(t *testing.T) {
+	c := startTestCall()
+	c.addSamples(10, false)
+	c.Record.Sample.Uplink = quality.LinkSample{SentCount: 1000, ReceivedCount: 900}
+	c.addSamples(30, true)
+	if summary := c.Summarize(); summary.Cause != CauseUplink || len(summary.Findings) != 2 {
+		t.Errorf("expected the uplink's loss, and then the silence, actual %+v", summary)
+	}
+}

@@ -101,10 +101,16 @@ func foldFields(name, identity, room string) string {
 	return foldText(name) + fieldSeparator + foldText(identity) + fieldSeparator + foldText(room)
 }
 
+// asciiReplacer covers the lower-case letters and the punctuation that have no decomposition, as an ASCII keyboard types them.
+var asciiReplacer = strings.NewReplacer(
+	"ø", "o", "ł", "l", "đ", "d", "ð", "d", "ħ", "h", "ı", "i", "ŧ", "t", "æ", "ae", "œ", "oe", "þ", "th",
+	"’", "'", "‘", "'", "ʼ", "'", "ʻ", "'", "“", `"`, "”", `"`, "‐", "-", "–", "-", "—", "-",
+)
+
 // foldText removes case and accents, and replaces each white space character with a space.
 func foldText(text string) string {
 	if strings.ContainsFunc(text, func(character rune) bool { return character >= utf8.RuneSelf }) {
-		text = norm.NFKD.String(cases.Fold().String(text))
+		text = asciiReplacer.Replace(norm.NFKD.String(cases.Fold().String(text)))
 	}
 	return strings.Map(func(character rune) rune {
 		switch {

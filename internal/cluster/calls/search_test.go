@@ -87,3 +87,11 @@ func BenchmarkSearch(b *testing.B) {
 		})
 	}
 }
+
+func TestSearchMatchesWhatAnASCIIKeyboardTypes(t *testing.T) {
+	for name, text := range map[string]string{"O’Brien": "o'brien", "O'Brien": "o’brien", "SØREN": "soren", "Łukasz": "lukasz", "Işık": "isik", "Lætitia": "laetitia"} {
+		if !NewSearch(text).matchesText(foldFields(name, "", "")) {
+			t.Errorf("expected %q to match %q", text, name)
+		}
+	}
+}

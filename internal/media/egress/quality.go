@@ -26,7 +26,9 @@ func (r *Receiver) SampleTiles(sample *quality.Sample, now eventloop.Time, elaps
 	deadlineTime := now.Add(-r.downlink.GetSlack(now, now) - sendTimeMargin)
 	for _, t := range r.view.tiles {
 		if t.track.IsScreen() || t.paused != "" && !t.track.IsPublished() {
-			t.meter = quality.TileMeter{}
+			if t.meter = (quality.TileMeter{}); !t.track.IsScreen() && t.track.Sender == nil {
+				sample.AddSessionlessTile(t.track.ID.MemberID, elapsed)
+			}
 			continue
 		}
 		state, progress := quality.TileState{SenderID: t.track.ID.MemberID, IsPaused: t.paused != ""}, &t.progress
@@ -43,7 +45,20 @@ func (r *Receiver) SampleTiles(sample *quality.Sample, now eventloop.Time, elaps
 			state.Cause = t.findStallCause(now)
 		}
 		t.meter.AddObservation(sample, now, elapsed, state)
+		if !state.IsPaused && t.layer < t.getMaxLayer() {
+			t.sampleReduction(sample, now, elapsed)
+		}
 	}
+}
+
+// sampleReduction counts a playing tile that is below its largest layer because of its sender's uplink.
+func (t *tile) sampleReduction(sample *quality.Sample, now eventloop.Time, elapsed time.Duration) {
+	shown, sender := t.getShownStream(), t.track.Sender
+	if shown.layer < 0 || sender == nil || now.Sub(max(t.startTime, t.receiver.TakeoverTime)) < tileStartTime ||
+		!sender.IsCameraLayerUnaffordable(t.layer+1) {
+		return
+	}
+	sample.AddReducedTile(t.track.ID.MemberID, elapsed, shown.isFallback() || 4*shown.track.Layers[shown.layer].Height <= t.height)
 }
 
 // findStallCause returns why the tile is paused, or has been sent no timely frame. It names a link only on evidence against that link.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/connection"
+	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -86,6 +87,15 @@ func (u *Uplink) FillReplica(now eventloop.Time, replica *connection.Replica) {
 // GetEstimate returns the estimate of the uplink, and whether that keeps off a camera layer that a tile needs.
 func (u *Uplink) GetEstimate(now eventloop.Time) (estimate bwe.Bitrate, isLimited bool) {
 	return u.steering.estimator.GetEstimate(), u.encodings.lacksNeededCameraLayer(now)
+}
+
+// IsCameraLayerUnaffordable reports whether the camera's layer is turned off, and the uplink's estimate is too low to start it. A mirror knows that too.
+func (u *Uplink) IsCameraLayerUnaffordable(layer int) bool {
+	cost := profile.UplinkAudioBitrate
+	for _, defaults := range u.tracks[0].getDefaults()[:layer+1] {
+		cost += defaults.Bitrate
+	}
+	return !u.encodings.isCameraLayerActive(layer) && u.steering.estimator.GetEstimate() < cost
 }
 
 // GetMeter returns the meter of the uplink's packets.

@@ -167,7 +167,9 @@ func (u *Uplink) HandlePacket(data []byte) (isBound bool) {
 	if packet.HasExtension(profile.ExtensionAbsoluteSendTime) {
 		u.recordSendTime(now, packet.AbsoluteSendTime)
 	}
-	u.meter.AddPacket(&packet.Header, len(data)+client.Config.PacketOverhead, now.Sub(u.engine.Loop.GetArrivalTime()) > overflowDelay)
+	// Only the Go SDK asks for the capture extension.
+	u.meter.AddPacket(now, &packet.Header, len(data)+client.Config.PacketOverhead, now.Sub(u.engine.Loop.GetArrivalTime()) > overflowDelay,
+		client.Config.Capabilities.HasCapture, u.GetRTT)
 	client.SizeLimits.Uplink.RecordDeliveredSize(now, len(data))
 	bound := u.findBinding(packet.SSRC)
 	if bound == nil {

@@ -5,6 +5,8 @@ package quality
 import (
 	"slices"
 	"time"
+
+	"github.com/curvato/steadycall/protocol"
 )
 
 // The sampling intervals. A TileInterval above half of MaxFrameGap would miss short stalls.
@@ -59,10 +61,15 @@ type Sample struct {
 	TileTime, StalledTime, PausedTime Millis
 	// CauseTimes divides StalledTime and PausedTime.
 	CauseTimes [CauseCount]Millis
-	// Sender has the largest part of CauseTimes[CauseSender], if that part is a majority.
+	// ReducedTime is the tile time in which a sender's uplink has kept the picture below the requested height.
+	// CoarseTime is its part in which the picture had at most a quarter of that height, or was the fallback stream's.
+	ReducedTime, CoarseTime Millis
+	// Sender has the largest part of the sum of CauseTimes[CauseSender] and ReducedTime, if that part is a majority.
 	Sender SenderVote
 	// SheddingTime is the time in which the node has lowered the video quality for lack of CPU or egress.
 	SheddingTime Millis
+	// sessionlessTimes has the time of the paused tiles whose senders have no session, until ResolveSessionlessTiles.
+	sessionlessTimes map[protocol.MemberID]Millis
 }
 
 // LinkSample holds the sums of one direction.
@@ -104,6 +111,8 @@ func (s *Sample) AddSample(other *Sample) {
 	s.TileTime += other.TileTime
 	s.StalledTime += other.StalledTime
 	s.PausedTime += other.PausedTime
+	s.ReducedTime += other.ReducedTime
+	s.CoarseTime += other.CoarseTime
 	s.SheddingTime += other.SheddingTime
 	s.Sender.addVote(other.Sender)
 }

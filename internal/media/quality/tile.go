@@ -1,6 +1,8 @@
 package quality
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/platform/eventloop"
@@ -86,6 +88,37 @@ func (m *TileMeter) chargeGap(sample *Sample, endTime eventloop.Time, senderID p
 	m.chargedTime = endTime
 	sample.StalledTime += duration
 	sample.chargeCause(m.cause, duration, senderID)
+}
+
+// AddReducedTile counts elapsed time in which the uplink of senderID has reduced a playing tile.
+func (s *Sample) AddReducedTile(senderID protocol.MemberID, elapsed time.Duration, isCoarse bool) {
+	if s.ReducedTime += ToMillis(elapsed); isCoarse {
+		s.CoarseTime += ToMillis(elapsed)
+	}
+	s.Sender.addVote(SenderVote{senderID, ToMillis(elapsed)})
+}
+
+// AddSessionlessTile notes the elapsed time of a paused tile whose sender has no session. Only the roster knows whether its camera is on.
+func (s *Sample) AddSessionlessTile(senderID protocol.MemberID, elapsed time.Duration) {
+	if s.sessionlessTimes == nil {
+		s.sessionlessTimes = map[protocol.MemberID]Millis{}
+	}
+	s.sessionlessTimes[senderID] += ToMillis(elapsed)
+}
+
+// ResolveSessionlessTiles counts the tiles of AddSessionlessTile as paused by their sender if its camera is on.
+func (s *Sample) ResolveSessionlessTiles(isCameraOn func(protocol.MemberID) bool) {
+	if s.sessionlessTimes == nil {
+		return
+	}
+	for _, senderID := range slices.Sorted(maps.Keys(s.sessionlessTimes)) {
+		if duration := s.sessionlessTimes[senderID]; isCameraOn(senderID) {
+			s.TileTime += duration
+			s.PausedTime += duration
+			s.chargeCause(CauseSender, duration, senderID)
+		}
+	}
+	s.sessionlessTimes = nil
 }
 
 func (s *Sample) chargeCause(cause Cause, duration Millis, senderID protocol.MemberID) {

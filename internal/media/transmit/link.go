@@ -93,9 +93,11 @@ type Link struct {
 	// beaconSequence is that of the latest beacon or parity packet.
 	beaconSequence uint16
 	Meter          connection.Meter
-	Probe          ActiveProbe
-	Packets        [HistorySize]Record
-	Estimator      bwe.BacklogEstimator
+	// transitTime is the latest arrival's time on the client's clock, less its send time.
+	transitTime time.Duration
+	Probe       ActiveProbe
+	Packets     [HistorySize]Record
+	Estimator   bwe.BacklogEstimator
 }
 
 // ActiveProbe is the rest of a packet train; its ID is 0 between trains.

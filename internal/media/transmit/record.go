@@ -23,7 +23,7 @@ const (
 // Record is the record of one transport sequence number.
 type Record struct {
 	Frame frames.Token
-	// SendTime and LatestCopy describe the packet's most recent transmission.
+	// SendTime and LatestCopy describe the packet's most recent transmission. For KindAudio, SendTime is that of the first resend, or 0.
 	SendTime  eventloop.Time
 	Timestamp uint32
 	Numbering frames.Numbering

@@ -29,6 +29,10 @@ func (m *Member) copyCall() *calls.Call {
 // AddSample takes a worker's sample of the member's session.
 func (m *Member) AddSample(sample *quality.Sample, isSilent bool) {
 	record := &m.state.Call
+	sample.ResolveSessionlessTiles(func(id protocol.MemberID) bool {
+		sender := m.room.members.Get(id)
+		return sender != nil && sender.state.Record.Publishing.Camera
+	})
 	previousID := record.Sample.Sender.MemberID
 	if m.recorder.AddSample(m.room.loop.Now(), sample, isSilent); record.Sample.Sender.MemberID == previousID {
 		return

@@ -16,6 +16,7 @@ type Cause string
 const (
 	CauseFailover         Cause = "failover"
 	CauseLateJoin         Cause = "late join"
+	CauseDistance         Cause = "distance"
 	CauseTileStart        Cause = "tile start"
 	CauseSpeechStart      Cause = "speech start"
 	CauseUplinkLoss       Cause = "uplink: loss"
@@ -39,6 +40,8 @@ const (
 	// Impairments that begin from checker.MediaDeadline before a fault to failoverLength after it belong to it.
 	failoverLength    = 1500 * time.Millisecond
 	speechStartLength = 100 * time.Millisecond
+	// A path whose propagation takes maxPathDelay leaves too little of the deadline for a frame's transmission.
+	maxPathDelay = checker.MediaDeadline * 9 / 10
 	// maxWitnesses bounds the roommates that are consulted about one impairment.
 	maxWitnesses = 30
 )
@@ -142,6 +145,8 @@ func (f *causeFinder) explainStall(stall *stall, part checker.Span, wasForwarded
 		return CauseFailover
 	case isPausedByDownlink:
 		return CauseDownlinkResume
+	case f.isTooDistant(tile.Sender):
+		return CauseDistance
 	case stall.gap.Start == subscription.Start:
 		return CauseTileStart
 	case wasForwarded && f.isDownlinkCongested(gap):
@@ -183,6 +188,8 @@ func (f *causeFinder) explainAudioLoss(sender *checker.Subject, part checker.Spa
 		return CauseLateJoin
 	case f.isFailover(sender, part.Start):
 		return CauseFailover
+	case f.isTooDistant(sender):
+		return CauseDistance
 	case wasForwarded && f.isDownlinkCongested(part):
 		return CauseDownlinkQueue
 	case wasForwarded:
@@ -210,6 +217,10 @@ func (f *causeFinder) explainAudioLoss(sender *checker.Subject, part checker.Spa
 func isJoining(subject *checker.Subject, at time.Duration) bool {
 	_, hasPath := subject.FindPath(at)
 	return !hasPath
+}
+
+func (f *causeFinder) isTooDistant(sender *checker.Subject) bool {
+	return sender.Up.Delay+f.Down.Delay >= maxPathDelay
 }
 
 func (f *causeFinder) isFailover(sender *checker.Subject, startAt time.Duration) bool {

@@ -115,6 +115,7 @@
 //   - failover: it began within 1.5 s of a fault that affected the receiver or the sender, during the silence of its node,
 //     or around a later move.
 //   - downlink: resume from pause: it is the wait for a frame after such a pause.
+//   - distance: the two links' propagation alone takes 90% of the deadline.
 //   - tile start: the tile had not played yet.
 //   - downlink: collapse, sent, downlink: loss: the media entered the link in time, which was congested, or was not.
 //   - uplink: rate collapse: no witness, and the sender's pacer and uplink were congested.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/testbed/checker"
+	"github.com/curvato/steadycall/internal/testbed/testmedia"
 )
 
 //go:embed report.html
@@ -173,7 +174,11 @@ func (r *Report) buildTileBlocks(m *measurement, tile *checker.TileView) (blocks
 			span.End = tile.Layers[index+1].At
 		}
 		for _, part := range (checker.Spans{span}).Subtract(gaps) {
-			addBlocks(part, fmt.Sprintf("layer%d", step.Value), fmt.Sprintf("layer %d", step.Value))
+			if step.Value == testmedia.FallbackLayer {
+				addBlocks(part, "fallback", "fallback stream")
+			} else {
+				addBlocks(part, fmt.Sprintf("layer%d", step.Value), fmt.Sprintf("layer %d", step.Value))
+			}
 		}
 	}
 	_, slow := m.getPairTime(tile.Sender)

@@ -97,8 +97,7 @@ func (a *Slots) resendPacket(now eventloop.Time, index int, sequence uint16) {
 	}
 	stored.resendTime = now
 	a.client.Worker.Counters.Retransmissions++
-	a.link.ChargeUntracked(now, len(stored.data)+a.client.Config.PacketOverhead)
-	a.link.Output.SendRTP(stored.data, nil)
+	a.link.ResendAudio(now, stored.transportSequence, stored.data)
 }
 
 func (a *Slots) canResend(now eventloop.Time, stored *audioPacket) bool {

@@ -90,12 +90,13 @@ type slotState struct {
 // audioPacket keeps a packet's exact bytes. Audio has no RTX stream, and
 // different bytes under the same sequence number would reuse an SRTP nonce.
 type audioPacket struct {
-	sequence    int64
-	data        []byte
-	captureTime eventloop.Time
-	resendTime  eventloop.Time
-	copyCount   int
-	isDelivered bool
+	sequence          int64
+	data              []byte
+	captureTime       eventloop.Time
+	resendTime        eventloop.Time
+	copyCount         int
+	isDelivered       bool
+	transportSequence uint16
 }
 
 // RemoveSource frees the slot of source, if it has one.
@@ -324,6 +325,7 @@ func (a *Slots) sendFrame(now eventloop.Time, index int, f *ingest.AudioFrame) {
 	}
 	slot.highestSequence, slot.timeline.Latest = max(slot.highestSequence, sequence), max(slot.timeline.Latest, timestamp)
 	slot.timeline.CountPacket(now, len(f.Data))
+	stored.transportSequence = uint16(a.link.History.GetNextSequence())
 	a.link.SendRTP(now, data, nil, &transmit.Record{Kind: transmit.KindAudio, Slot: uint8(index), Sequence: uint16(sequence)})
 	// No later packet repeats a frame that was repaired on the uplink, and it has no time for another repair.
 	if sequence < slot.highestSequence && a.link.IsLossy() {

@@ -3,6 +3,9 @@ import { createButton, createWarning, renderContent } from './dom.js';
 
 /** @typedef {(operation: string, parameters: Record<string, string>) => Promise<Response>} PostOperation */
 
+const DRAIN_OUTCOME =
+  'started. The node reads "drained" once no call is left. A call stays until another node can take it.';
+
 export class Actions {
   #post;
   #handleChange;
@@ -54,7 +57,11 @@ export class Actions {
       if (!confirm(`${description}?`)) return;
       renderContent('#outcome span', [`${description}: in progress.`]);
       const problem = await this.#runOperation(operation, parameters);
-      renderContent('#outcome span', [problem ? createWarning(`${description}: ${problem}`) : `${description}: done.`]);
+      // The action may remove its own button, as a removal does, and an unconfirmed one must be repeatable.
+      const outcome = problem
+        ? [createWarning(`${description}: ${problem} `), this.#createButton(label, description, operation, parameters)]
+        : [`${description}: ${operation === 'drain' ? DRAIN_OUTCOME : 'done.'}`];
+      renderContent('#outcome span', outcome);
       this.#handleChange();
     });
   }

@@ -53,6 +53,9 @@ export function renderCalls(isSearching, list, createSelector) {
   findElement('#calls').hidden = !isSearching;
   renderContent('#calls-note', [
     list?.more ? `The first ${list.calls.length} are listed. Add a word, such as the room. ` : '',
+    list?.calls.length === 0
+      ? 'Nodes keep records in memory for up to 24 hours, and lose them when they restart. '
+      : '',
     list?.silentNodes.length ? createWarning(`Calls on ${list.silentNodes.join(', ')} may be missing.`) : '',
   ]);
   renderTable(
@@ -67,5 +70,6 @@ export function renderCalls(isSearching, list, createSelector) {
       describeTime(entry),
       describeFindings(entry),
     ]),
+    'No record found',
   );
 }

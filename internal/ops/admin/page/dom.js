@@ -40,11 +40,12 @@ export function renderContent(selector, children) {
     ?.focus({ preventScroll: true });
 }
 
-/** @param {string} selector @param {string[]} headings @param {Content[][] | undefined} rows Undefined if unknown. */
-export function renderTable(selector, headings, rows) {
+/** @param {string} selector @param {string[]} headings @param {Content[][] | undefined} rows Undefined if unknown.
+ * @param {string} [emptyText] */
+export function renderTable(selector, headings, rows, emptyText = 'None') {
   const firstCells = rows?.length
     ? headings.map((heading) => createElement('th', heading))
-    : [createElement('td', rows ? 'None' : createUnknown())];
+    : [createElement('td', rows ? emptyText : createUnknown())];
   renderContent(selector, [
     createElement('tr', ...firstCells),
     ...(rows ?? []).map((row) => createElement('tr', ...row.map((cell) => createElement('td', cell)))),

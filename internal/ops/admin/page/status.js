@@ -31,7 +31,7 @@ const INVALID_TOKEN_MESSAGE = 'This is not a valid admin token for this cluster.
 /**
  * @typedef {{participantCount: number, inheritedCount: number, capacity: number, draining: boolean, stalling: boolean, mediaSilent: boolean, mediaFault: boolean, storeUnreachable: boolean}} Load
  * @typedef {{mediaCount: number, protectedCount: number}} Coverage
- * @typedef {{name: string, address: string, zone: string, region?: string, up: boolean, full: boolean, registered: boolean, load: Load, coverage: Coverage | null}} ForwardingNode
+ * @typedef {{name: string, address: string, zone: string, region?: string, up: boolean, full: boolean, registered: boolean, retired: boolean, load: Load, coverage: Coverage | null}} ForwardingNode
  * @typedef {{memberCount: number, ownerAddress: string, standbyAddress: string, droppedAddresses?: string[]}} Section
  * @typedef {Section & {name: string, sections?: Section[]}} Room
  * @typedef {{id: number, identity: string, name?: string, host?: boolean, waiting?: boolean, publishing: Record<string, boolean>}} Member
@@ -137,7 +137,7 @@ function describeNode(address) {
 }
 
 /** @param {ForwardingNode} node */
-function describeState({ up, full, registered, load }) {
+function describeState({ up, full, registered, retired, load }) {
   const problems = up
     ? [
         load.draining && (registered ? 'draining' : 'drained'),
@@ -147,7 +147,7 @@ function describeState({ up, full, registered, load }) {
         load.mediaFault && 'faulty media path',
         load.storeUnreachable && 'cannot reach the store',
       ]
-    : [load.draining ? 'down after a drain' : 'down'];
+    : [load.draining ? 'down after a drain' : retired ? 'retired' : 'down'];
   const text = problems.filter(Boolean).join(', ');
   return text ? createWarning(text) : 'up';
 }
@@ -276,10 +276,11 @@ function renderSelection() {
   );
   renderTable(
     '#members',
-    ['Identity', 'Name', 'Publishing'],
+    ['Identity', 'Name', 'Role', 'Publishing'],
     members?.map((member) => [
       createSelector(member.identity, room, member.identity),
-      [member.name, member.host && '(host)', member.waiting && '(waiting)'].filter(Boolean).join(' '),
+      member.name ?? '',
+      [member.host && '(host)', member.waiting && '(waiting)'].filter(Boolean).join(' '),
       Object.keys(member.publishing)
         .filter((source) => member.publishing[source])
         .join(', '),
