@@ -48,6 +48,22 @@ func TestDrainedNodeStaysListedAndAcceptsAnotherDrain(t *testing.T) {
 	}
 }
 
+func TestRetiredNodeIsListedAsRetired(t *testing.T) {
+	c := controltest.New(t, controltest.Options{})
+	c.StartRoom(room, 2)
+	owner, _ := c.GetRoles(room)
+	owner.Kill()
+	c.Loop.RunFor(2 * time.Minute)
+	if node := queryNode(c, owner.Address); node.IsRetired {
+		t.Errorf("expected a node that is only down, actual %+v", node)
+	}
+	c.RetireNodes(owner)
+	c.Loop.RunFor(time.Second)
+	if node := queryNode(c, owner.Address); !node.IsRetired {
+		t.Errorf("expected a retired node, actual %+v", node)
+	}
+}
+
 func TestDeadNodeStaysListedUntilItIsReplaced(t *testing.T) {
 	c := controltest.New(t, controltest.Options{NodeName: "host"})
 	c.StartRoom(room, 2)
