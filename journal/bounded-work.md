@@ -43,7 +43,9 @@ The node tells the gateway when it drops a base, after 2 minutes without use. Ti
 | 1 | 96 s, by count of the pages |
 | A window of 1 to 32 (chosen) | 4.8 s |
 
-A fixed window was rejected. On a slow path the pages would queue beyond the store's deadline, which fails the list and makes the process select another member. So the window grows only while pages are at most a quarter and 20 ms slower than the fastest. The loop's time for decoding counts as latency too.
+A fixed window was rejected. On a slow path the pages would queue beyond the store's deadline, which fails the list and makes the process select another member. So the window grows only while pages take at most 2.5 times as long as the fastest, and 20 ms. The loop's time for decoding counts as latency too.
+
+The first factor was 1.25. It passed in virtual time, and on processes 7 of 9 lists of 24,000 headers then ran into the deadline. There a page took either one round to the quorum or two, such as 199 or 398 ms, because etcd starts a round only after the one in progress. The window took that for a queue. (In that run the cleanup was also deleting the fixture's rooms.) The test now has both latencies, and on processes the list takes 1.1 to 3.8 s, on two cores.
 
 Concurrent requests share one cycle over the buckets. Each takes only the pages that are requested after its arrival, so it misses no earlier write, and it waits for no other request.
 

@@ -59,7 +59,14 @@ func startRoomList(c *controltest.Cluster) *roomList {
 func TestRoomListAcrossRegionsAnswersInTimeAtTenTimesThePeak(t *testing.T) {
 	t.Parallel()
 	const occupiedCount = 12_000
-	c, _ := startDistantStore(t, occupiedCount, 9*occupiedCount, func() time.Duration { return 400 * time.Millisecond })
+	// Most reads wait for the previous one's round to the quorum.
+	readCount := 0
+	c, _ := startDistantStore(t, occupiedCount, 9*occupiedCount, func() time.Duration {
+		if readCount++; readCount%4 == 1 {
+			return 200 * time.Millisecond
+		}
+		return 400 * time.Millisecond
+	})
 	list := startRoomList(c)
 	c.Loop.RunFor(wire.AdminTimeout)
 	t.Logf("the list took %s", list.elapsed)

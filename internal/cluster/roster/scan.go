@@ -13,8 +13,9 @@ import (
 const (
 	// maxConcurrentPages reads 16,000 headers in a round trip to the store.
 	maxConcurrentPages = 32
-	// The window grows while a page takes at most a quarter and maxPageQueueDelay longer than the fastest. A larger delay
-	// fills a distant store's path sooner, and holds up the process's other reads and its loop for longer.
+	// The window grows while a page takes at most 2.5 times as long as the fastest, and maxPageQueueDelay. Twice as long is
+	// no sign of a queue, since etcd starts a read's round to its quorum only after the one in progress.
+	// A larger delay reads a near store faster, and holds up the process's other reads and its loop for longer.
 	maxPageQueueDelay = 20 * time.Millisecond
 )
 
@@ -96,7 +97,7 @@ func (s *Scanner) adjustWindow(latency time.Duration) {
 	if s.minLatency == 0 || latency < s.minLatency {
 		s.minLatency = latency
 	}
-	if latency <= s.minLatency+s.minLatency/4+maxPageQueueDelay {
+	if latency <= s.minLatency*5/2+maxPageQueueDelay {
 		s.window = min(s.window+1, maxConcurrentPages)
 	} else {
 		s.window = max(s.window-1, 1)
