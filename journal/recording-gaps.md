@@ -38,6 +38,7 @@ A proof takes up to 1 s, and the roster dates a source's start before its sessio
 ## Wrong guesses
 
 - Comfort noise was taken for single packets. Chromium follows each with a packet of one byte, so the first filter left all 10 clicks in 4 s.
+- A new owner's proof began 200 ms before it had heard the sender, and an idle screen's at the file's last picture if that was within 150 ms. Each hid one lost picture in long runs of the random-fault test.
 - The queue estimate of a sender that sends no RTP never falls, and would have denied the proof to an idle screen for good.
 - A recorder's first video waited 0.7 to 1.2 s as `downlink`: its nine audio slots used up the initial estimate of 550 kbps. It now starts at 3 Mbps.
 

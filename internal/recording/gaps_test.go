@@ -99,6 +99,7 @@ func TestScreenIsIdleOnlyAfterItsLastPicture(t *testing.T) {
 	}{
 		"idle":                {[]activity.Period{newPeriod(1980*time.Millisecond, 6*time.Second)}, nil},
 		"frozen":              {nil, []Gap{{1981, 6000, GapNoMedia}}},
+		"missed next picture": {[]activity.Period{newPeriod(2050*time.Millisecond, 6*time.Second)}, []Gap{{1981, 2050, GapNoMedia}}},
 		"missed last picture": {[]activity.Period{newPeriod(3*time.Second, 6*time.Second)}, []Gap{{1981, 6000, GapNoMedia}}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -41,8 +41,11 @@ func (t *track) findIdleStart(idle period, followsFrame bool) time.Duration {
 		return max(idle.start, t.video.pictureTime)
 	}
 	if index := t.written.findFirst(idle.start - maxPictureError); followsFrame && index < len(t.written) {
-		// The proof starts at that picture, however it is dated.
-		return min(max(idle.start, t.written[index].start), t.written[index].end)
+		if latest := t.written[index]; latest.end < idle.start-proofTolerance {
+			// The file may have the last picture but one. The gap includes the time of the last.
+			return idle.start + proofTolerance
+		}
+		return max(idle.start, t.written[index].start)
 	}
 	return idle.end
 }
