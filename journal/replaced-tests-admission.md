@@ -5,6 +5,7 @@
 | `TestMassResumeIsPacedAndSharesItsSnapshot` | Each member makes an update first. The assertions are the same. | It replayed changes from before the members' joins, which no client gets now. |
 | `attachClient` in `room/room_test.go` | A resume names its join's version, not 0. | The same |
 | `TestGuestWhoMustWaitDoesSoBeforeTheFirstHost` | The guest reloads with its invitation and its return token. | An invitation's admission belongs to its client. |
+| `TestOnlyAMemberThatHasTimedOutReturnsWithAnExpiredToken`, case "second use" | A second use is accepted. It is refused after the token's own 10 minutes, and after a join with another token. | A page that is reloaded during its join has only the earlier return token. |
 | `TestInvitationAdmitsANewIdentityWithoutTheHostRight` | It expects the issuer too. | A new claim |
 | `TestFirstFormatOpensWhole` | It expects the missing rights. | It asserted the bug. |
 | `TestStoreRestartWithoutALossKeepsItsGenerationAndTokens` | The earliest issue time must be unchanged, not 0. | A new store has one. |

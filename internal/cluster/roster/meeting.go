@@ -48,7 +48,7 @@ type Admission struct {
 
 // Override is what hosts have changed for one identity. It applies to each of its joins, with any token.
 type Override struct {
-	// Serial counts the identity's Overrides from 1, and Version is that of the change which has accompanied this one.
+	// Serial counts the identity's Overrides from 1, and Version is the roster's when this one was staged.
 	Serial  uint32 `json:"serial"`
 	Version uint64 `json:"version"`
 	// PromotedRights and DemotedRights are disjoint.
@@ -119,7 +119,7 @@ func (w *Writer) GetOverride(identity string, startVersion uint64) Override {
 
 // StageOverride replaces that of identity, and sets its Serial and Version. It commits no later than the next staged change.
 func (w *Writer) StageOverride(identity string, override Override) {
-	override.Serial, override.Version = w.getRemoval(newOverrideKey(identity)).Override.Serial+1, w.Staged.version+1
+	override.Serial, override.Version = w.getRemoval(newOverrideKey(identity)).Override.Serial+1, w.Staged.version
 	removal := Removal{Identity: identity, Expiry: w.Clock.GetUpperBound().Add(OverrideLifetime), Override: override}
 	if override.DemotedRights.IsHost {
 		removal.LastInvitationVersion = w.Staged.version

@@ -44,8 +44,22 @@ func TestOnlyAMemberThatHasTimedOutReturnsWithAnExpiredToken(t *testing.T) {
 			c.Loop.RunFor(roster.Retention)
 			return sleeper.ResumeToken
 		}, protocol.ErrorTokenExpired},
-		{"second use", func(c *controltest.Cluster, sleeper, _ *controltest.Client) string {
+		{"interrupted return", func(c *controltest.Cluster, sleeper, _ *controltest.Client) string {
 			joinWithExpiredToken(c, sleeper, sleeper.ResumeToken).Send(protocol.ClientMessage{Leave: &protocol.Leave{}})
+			c.Loop.RunFor(time.Second)
+			return sleeper.ResumeToken
+		}, ""},
+		{"second use after its 10 minutes", func(c *controltest.Cluster, sleeper, _ *controltest.Client) string {
+			c.Loop.RunFor(roster.Retention / 2)
+			joinWithExpiredToken(c, sleeper, sleeper.ResumeToken).Send(protocol.ClientMessage{Leave: &protocol.Leave{}})
+			c.Loop.RunFor(roster.Retention / 2)
+			return sleeper.ResumeToken
+		}, protocol.ErrorTokenExpired},
+		{"later member with another token", func(c *controltest.Cluster, sleeper, _ *controltest.Client) string {
+			later := c.NewClient("room")
+			later.Claims = sleeper.Claims
+			c.WaitUntil(time.Second, "the later member has joined", later.Start().IsConfirmed)
+			later.Leave()
 			c.Loop.RunFor(time.Second)
 			return sleeper.ResumeToken
 		}, protocol.ErrorTokenExpired},

@@ -68,20 +68,16 @@ func checkCredentials(writer *roster.Writer, request *JoinRequest, startVersion 
 	}
 	previous := findMembership(writer, staged.FindIdentity(record.Identity),
 		func() *roster.Change { return staged.FindIdentityLeave(record.Identity) }, request.Time)
-	// A member that has slept through the meeting's timeout joins the next one, as a new member.
-	isReturn := request.continues(previous) && (previous.endVersion > startVersion || previous.reason == protocol.LeaveTimeout)
+	// The identity's latest member may be from a join whose answer the client has missed, or another holder of an invitation.
+	own := request.findOwnMembership(writer)
+	// A later token supersedes this one. A member that has slept through the meeting's timeout joins the next one, as a new member.
+	isReturn := own.record != nil && previous.record != nil && previous.record.HasSameToken(record) &&
+		(own.endVersion > startVersion || own.reason == protocol.LeaveTimeout)
 	if request.IsExpired && !isReturn {
 		return nil, record.Token.CheckExpiry(time.UnixMilli(record.Token.ExpiryMillis))
 	}
-	if request.IsInvitation() && !isReturn {
-		// The identity's latest member may be another holder of the link.
-		previous = membership{}
-		if id := request.PreviousID; id != 0 {
-			previous = findMembership(writer, id, func() *roster.Change { return staged.FindLeave(id) }, request.Time)
-		}
-		if !request.continues(previous) {
-			previous = membership{}
-		}
+	if request.IsInvitation() {
+		previous = own
 	}
 	if previous.endVersion <= startVersion {
 		previous = membership{}
@@ -96,15 +92,27 @@ func checkCredentials(writer *roster.Writer, request *JoinRequest, startVersion 
 	return previous.record, nil
 }
 
-// continues reports whether the request has the return token and the access token of previous.
-func (r *JoinRequest) continues(previous membership) bool {
-	member := previous.record
-	return member != nil && member.ID == r.PreviousID && member.RequestID == r.PreviousRequestID &&
-		member.Identity == r.Record.Identity && member.HasSameToken(&r.Record)
+// findOwnMembership returns the member that has had both the request's return token and its access token.
+func (r *JoinRequest) findOwnMembership(writer *roster.Writer) membership {
+	if r.PreviousID == 0 || writer.Staged.FindRequest(r.Record.Identity, r.PreviousRequestID) != r.PreviousID {
+		return membership{}
+	}
+	own := findMembership(writer, r.PreviousID, func() *roster.Change { return writer.Staged.FindLeave(r.PreviousID) }, r.Time)
+	if own.record == nil || !own.record.HasSameToken(&r.Record) {
+		return membership{}
+	}
+	return own
 }
 
-// mayReplace reports whether record, of a further holder of an invitation, takes nothing from the identity's present member.
-func (r *JoinRequest) mayReplace(staged *roster.State, record *roster.Record) bool {
-	present := staged.GetMember(staged.FindIdentity(record.Identity))
-	return present == nil || r.IsPresentLeaving || r.HasPresentQuit && present.IsWaiting == record.IsWaiting
+// mayReplace reports whether record, of a holder of an invitation, takes nothing from another holder.
+// previous is that client's own earlier member, or nil.
+func (r *JoinRequest) mayReplace(staged *roster.State, record, previous *roster.Record) bool {
+	switch present := staged.GetMember(staged.FindIdentity(record.Identity)); {
+	case present == nil, present == previous, r.IsPresentLeaving:
+		return true
+	case present.IsWaiting == record.IsWaiting:
+		return r.HasPresentQuit
+	default:
+		return present.IsWaiting && previous != nil
+	}
 }

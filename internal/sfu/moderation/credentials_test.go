@@ -219,3 +219,17 @@ func TestRemovalVoidsTheInvitationsOfAHostsGuests(t *testing.T) {
 	checkEqual(t, "the earlier invitation", "invalid-token", describeJoin(m.joinWithToken(token, "")))
 	checkEqual(t, "a later invitation", "admitted", describeJoin(m.joinWithToken(m.createInvitation(last), "")))
 }
+
+func TestHolderThatHasOnlyWaitedCannotReplaceTheAdmittedGuest(t *testing.T) {
+	runInBothLayouts(t, func(t *testing.T, m *meeting) {
+		m.runHostCommands(command{Action: protocol.ActionEnableWaitingRoom})
+		token := m.createInvitation(m.host)
+		other := m.joinWithToken(token, "")
+		m.leaveRoom(other)
+		guest := m.joinWithToken(token, "")
+		checkEqual(t, "the return beside the waiting guest", "forbidden", describeJoin(m.joinWithToken(token, other.ResumeToken)))
+		m.runHostCommands(command{Action: protocol.ActionAdmitAll}, command{Action: protocol.ActionLock})
+		checkEqual(t, "the return beside the admitted guest", "forbidden", describeJoin(m.joinWithToken(token, other.ResumeToken)))
+		checkEqual(t, "the guest's return without a leave", "admitted", describeJoin(m.joinWithToken(token, guest.ResumeToken)))
+	})
+}

@@ -59,7 +59,7 @@ func DecideJoin(writer *roster.Writer, request JoinRequest) (Join, *protocol.Err
 	default:
 		record.IsWaiting = mustWait || meeting.HasWaitingRoom
 	}
-	if request.IsInvitation() && previous == nil && !request.mayReplace(writer.Staged, record) {
+	if request.IsInvitation() && !request.mayReplace(writer.Staged, record, previous) {
 		return Join{}, &protocol.Error{Code: protocol.ErrorForbidden, Message: "another client is in the room with this invitation"}
 	}
 	setRights(record, rights)

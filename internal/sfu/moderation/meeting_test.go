@@ -142,3 +142,31 @@ func TestHostCannotRemoveAMemberOfAnEarlierMeeting(t *testing.T) {
 	m.checkCommand(m.joinWithNewToken(m.host), command{Action: protocol.ActionRemove, Identity: m.guests[0].Claims.Identity}, protocol.ErrorNotFound)
 	checkEqual(t, "the join with its token", "admitted", describeJoin(m.joinWithToken(m.guests[0].Join.Token, "")))
 }
+
+func TestRemovalInAnEmptyRoomPassesNoDemotionToTheNextMeeting(t *testing.T) {
+	runInBothLayouts(t, func(t *testing.T, m *meeting) {
+		guest := m.guests[0]
+		m.runHostCommands(command{Action: protocol.ActionPromote, Identity: guest.Claims.Identity, Rights: hostRight},
+			command{Action: protocol.ActionDemote, Identity: guest.Claims.Identity, Rights: publishRight})
+		m.endByAPI(false)
+		checkEqual(t, "the removal's reply", protocol.ErrorNotFound, m.removeByAPI(guest))
+		checkEqual(t, "the rights in the next meeting", protocol.GetDefaultRights(), m.joinWithNewToken(guest).Rights)
+	})
+}
+
+func TestRepeatedEndRevokesNoTokenFromAfterItsFirstArrival(t *testing.T) {
+	t.Parallel()
+	m := startMeeting(t, 0, 0)
+	endWithKey := func(done func(*protocol.Error)) {
+		core := m.Gateways[0].Gateway
+		core.RunWithIdempotencyKey("key", func() { core.EndRoomAndRevoke(room, controltest.MapPending(done)) })
+	}
+	var token string
+	m.Loop.RunAfter(30*time.Millisecond, func() { token = m.SignToken(m.NewClient(room).Claims) })
+	owner, _ := m.GetRoles(room)
+	owner.SetPaused(true)
+	m.awaitReply(endWithKey)
+	checkEqual(t, "the join", "admitted", describeJoin(m.joinWithToken(token, "")))
+	m.awaitReply(endWithKey)
+	checkEqual(t, "the member count after the repetition", 1, len(m.ReadRoster(room).Members))
+}

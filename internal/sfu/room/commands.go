@@ -32,7 +32,8 @@ func (r *Room) runCommand(request wire.AdminRequest, reply func(wire.AdminReply)
 	if first != nil {
 		// Dated to its first effect, it is a further delivery of that request, which the sender's leave does not stop.
 		request.RosterVersion, request.WasEmpty = min(request.RosterVersion, first.Version-1), false
-		request.WallTime = min(request.WallTime, first.Time)
+		// The revocation of an end has committed no later than its first leave.
+		request.RevokesTokens = false
 	}
 	switch {
 	case request.Action == wire.AdminRunCommand:
