@@ -19,4 +19,4 @@ A request ends the meeting at the version that its gateway has read. If that one
 
 **Cost.** About 30 bytes in a header. `POST end` in an empty room whose end is not stored now claims and releases it, where it was one read. With no node running it answers 503, not 404. After the change, 0 of 60 rooms kept their state, and 0 of 60 a revoked member.
 
-**Open.** A proxy can hold a `POST end` or `remove` back until the next meeting. No server can tell that from a new request without a key or deadline from the caller, which is a new parameter of the API.
+**Limit.** A proxy can hold a `POST end` or `remove` back until the next meeting. No server can tell that from a new request, unless it has an `Idempotency-Key` or its admin token has expired.

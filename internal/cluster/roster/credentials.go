@@ -20,3 +20,8 @@ func (c Credentials) IsInvitation() bool { return c.Issuer != protocol.Issuer{} 
 func (r *Record) HasSameToken(other *Record) bool {
 	return r.Token == other.Token && (r.TokenDigest == "" || r.TokenDigest == other.TokenDigest)
 }
+
+// IsAdmitted reports whether a host has admitted the identity. For the releases without TokenDigest, that was any member that did not wait.
+func (r *Record) IsAdmitted() bool {
+	return !r.IsWaiting && (r.InheritsAdmission || r.Admission.Version != 0 || r.TokenDigest == "")
+}

@@ -46,8 +46,7 @@ func DecideJoin(writer *roster.Writer, request JoinRequest) (Join, *protocol.Err
 	rights := record.Rights.Union(promoted).Subtract(override.DemotedRights)
 	if previous != nil {
 		record.HandVersion, record.Attributes = previous.HandVersion, previous.Attributes
-		record.InheritsAdmission = !previous.IsWaiting &&
-			(previous.InheritsAdmission || previous.Admission.Version != 0 || mustWait && previous.HasSameToken(record))
+		record.InheritsAdmission = previous.IsAdmitted() || mustWait && !previous.IsWaiting && previous.HasSameToken(record)
 	}
 	switch {
 	case rights.IsHost, record.IsRecorder(), record.InheritsAdmission:
