@@ -96,7 +96,9 @@ type Issuer struct {
 }
 
 // EncodeChain returns the identities of the host and of its inviters, escaped and separated by spaces.
-func (i Issuer) EncodeChain() string { return strings.TrimSpace(url.PathEscape(i.Identity) + " " + i.Inviters) }
+func (i Issuer) EncodeChain() string {
+	return strings.TrimSpace(url.PathEscape(i.Identity) + " " + i.Inviters)
+}
 
 // ListIdentities returns the identities of EncodeChain.
 func (i Issuer) ListIdentities() []string {
