@@ -6,4 +6,4 @@
 
 **Fix.** Each blocked source has its own label. The link is named only before the join. A block is announced on entry, and a source that is allowed again loses its notice.
 
-**Test.** "a member who joins under a block is told" in test/browser/host-actions.test.js.
+**Test.** "a member who joins under a block is told" and "a second promotion ends the notice of the demotion" in test/browser/host-actions.test.js.

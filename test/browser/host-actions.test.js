@@ -127,6 +127,27 @@ test("a host's actions reach only their target, and the page's statements are tr
     assert.ok(height >= 56, `the messages have ${height} px`);
   });
 
+  await context.test('a second promotion ends the notice of the demotion, and no tooltip blames the link', async () => {
+    const microphone = '#call [data-source=microphone]';
+    await viewer.page.click(microphone);
+    await viewer.page.waitForSelector(`${microphone}[aria-pressed=true][aria-busy=false]`);
+    await page.waitForSelector('#people-list li:nth-child(2) .muted[hidden]');
+    const speaker = await page.evaluateHandle(() => [...probe.room.remoteParticipants.values()][0]);
+    await speaker.evaluate((each) => probe.room.demoteParticipant(each, ['publish']));
+    await viewer.page.waitForSelector(`${microphone}[title^="A viewer"]`);
+    await viewer.page.waitForSelector('#call-error:not([hidden])::-p-text(turned off your microphone)');
+    await speaker.evaluate((each) => probe.room.promoteParticipant(each, ['publish']));
+    await viewer.page.waitForSelector(`${microphone}:enabled`);
+    assert.equal(await viewer.page.$eval('#call-error', ({ textContent }) => textContent), '');
+  });
+
+  await context.test("a phone's panel shows several rows, and no button behind it takes the focus", async () => {
+    await page.setViewport({ width: 375, height: 560 });
+    assert.ok((await page.$eval('#people-list', ({ clientHeight }) => clientHeight)) >= 168);
+    await page.$eval('button.pin', (button) => button.focus());
+    assert.equal(await page.$('.pin:focus'), null);
+  });
+
   await context.test('End for all ends nothing unless the last answer is OK', async () => {
     const revocations = await page.evaluate(() =>
       [[false], [true, false, false], [true, false, true], [true, true]].map((answers) => {
@@ -140,5 +161,12 @@ test("a host's actions reach only their target, and the page's statements are tr
     );
     assert.deepEqual(revocations, [[], [], [false], [true]]);
     assert.deepEqual([...host.pageErrors, ...viewer.pageErrors], []);
+  });
+
+  const todo = 'a client is not told that the end has revoked its token';
+  await context.test('Join again is absent after an end that revokes the links', { todo }, async () => {
+    await cluster.postOperation('end', { room, revoke: 'true' });
+    await viewer.page.waitForSelector('#ended:not([hidden])');
+    assert.equal(await viewer.page.$eval('#rejoin-button', (button) => button.checkVisibility()), false);
   });
 });
