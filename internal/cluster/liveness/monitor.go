@@ -66,6 +66,8 @@ type Peer struct {
 	AnsweredTime eventloop.Time
 	// RoundTrip is the time that a reply takes when nothing delays it. Before the first reply it is an estimate that includes a new connection.
 	RoundTrip time.Duration
+	// ReplyDelay is how much longer than RoundTrip the latest reply has taken.
+	ReplyDelay time.Duration
 	// InputTime is when any message last arrived from the peer. The caller sets it.
 	InputTime eventloop.Time
 	// IsClosed means that the connection has failed since the latest reply.
@@ -129,6 +131,7 @@ func (m *Monitor) HandleReply(address string, reply *wire.HeartbeatReply) {
 		return
 	}
 	peer.recordDelay()
+	peer.ReplyDelay = peer.GetDelay()
 	peer.measureRoundTrip(reply)
 	peer.Incarnation, peer.Load, peer.AnsweredTime, peer.IsClosed = reply.Incarnation, reply.Load, reply.SendTime, false
 	peer.removeAnswered(reply.SendTime)

@@ -258,7 +258,9 @@ func TestRoomsSurviveTheLossOfTheirRegionAndReturn(t *testing.T) {
 	}
 	waitForHolderRegions(c, time.Minute, "lost", "eu eu us")
 	waitForHolderRegions(c, time.Minute, "new", "eu eu us")
-	waitForHolderRegions(c, time.Minute, "other", "us us eu")
+	if c.Loop.RunFor(time.Minute); getHolderRegions(c, "other") != "us us in" {
+		t.Errorf("room \"other\" is held in %q, expected it to keep its far standby", getHolderRegions(c, "other"))
+	}
 	checkSingleSessions(t, clients)
 }
 

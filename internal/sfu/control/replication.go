@@ -27,6 +27,7 @@ func (n *Node) startReplication() {
 
 func (n *Node) updateWatches() {
 	duties := replication.Duties{ReservedCount: n.reservedCount, SectionCounts: map[string]int{}}
+	duties.IsOverloaded = n.participantCount > n.getResources().GetRoomCapacity().Count
 	for r := range n.rooms.IterateValues() {
 		if r.hub != nil {
 			r.hub.RaiseSectionCounts(duties.SectionCounts)

@@ -65,11 +65,15 @@ var changeRules = [reasonCount]changeRule{
 
 const (
 	maxCooldown = 5 * time.Minute
+	// attemptCooldown follows a move that has not completed, and doubles likewise.
+	attemptCooldown = 5 * time.Second
 	// maxRequestGap between two requests is an interruption of their reason. A refused join repeats within maxRefusalGap.
 	maxRequestGap, maxRefusalGap = 500 * time.Millisecond, 5 * time.Second
 	// A node changes the rooms of budgetShare of its participants a second, and of at least minBudgetRate.
 	// A higher rate ends a rebalancing sooner, and leaves more rooms with one standby at a time.
 	budgetShare, minBudgetRate = 0.04, 15
+	// overloadRateFactor lets a node that has recovered ten times its capacity return to that in about 15 s.
+	overloadRateFactor = 4
 	// budgetBurst is the time for which the budget accumulates.
 	budgetBurst = 2 * time.Second
 )
@@ -99,8 +103,9 @@ type requestPeriod struct{ startTime, latestTime eventloop.Time }
 
 // changeState is a room's part in the decision.
 type changeState struct {
-	periods             [reasonCount]requestPeriod
-	moves, replacements changeHistory
+	periods [reasonCount]requestPeriod
+	// moves ends with the room's arrival, and attempts holds the moves that this node has started since.
+	moves, attempts, replacements changeHistory
 }
 
 // requestChange calls start if the room may change for cause now. The caller repeats it while cause holds.
@@ -118,14 +123,19 @@ func (r *Room) requestChange(cause reason, start func() bool) (hasStarted bool) 
 		period.startTime = max(period.startTime, p.disturbanceTime)
 	}
 	history := &r.changes.replacements
+	isCoolingDown := history.isCoolingDown(now, rule.cooldown)
 	if cause.isMove() {
-		history = &r.changes.moves
+		history = &r.changes.attempts
+		isCoolingDown = history.isCoolingDown(now, attemptCooldown) || r.changes.moves.isCoolingDown(now, rule.cooldown)
 	}
-	if now.Sub(period.startTime) < rule.holdTime || history.isCoolingDown(now, rule.cooldown) || !p.canAfford(cause) || !start() {
+	if now.Sub(period.startTime) < rule.holdTime || isCoolingDown || !p.canAfford(cause) || !start() {
 		return false
 	}
 	*history, *period = changeHistory{history.getCount(now) + 1, now}, requestPeriod{}
 	rate := max(budgetShare*float64(p.GetOccupancy().ParticipantCount), minBudgetRate)
+	if cause == reasonOverload {
+		rate *= overloadRateFactor
+	}
 	cost := time.Duration(float64(max(1, r.GetState().ParticipantCount)) / rate * float64(time.Second))
 	p.budgetTime = max(p.budgetTime, now.Add(-budgetBurst)).Add(cost)
 	return true

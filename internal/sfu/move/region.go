@@ -24,11 +24,13 @@ func (p *Planner) moveRoomsToMembers() {
 		case region == p.Self.Region && r.relocation != nil && r.relocation.region != "":
 			r.relocation.endTime = 0
 		case region != p.Self.Region && !r.isRelocating():
-			r.requestChange(reasonMembersRegion, func() bool {
-				return r.Standbys.GetReplaceableLink() != nil && r.startRelocation(relocation{canReceive: r.fitsRegionalMove, region: region})
-			})
+			r.requestChange(reasonMembersRegion, func() bool { return r.startRegionalRelocation(region) })
 		}
 	}
+}
+
+func (r *Room) startRegionalRelocation(region string) (hasStarted bool) {
+	return r.Standbys.GetReplaceableLink() != nil && r.startRelocation(relocation{canReceive: r.fitsRegionalMove, region: region})
 }
 
 // chooseRegion returns the region that should have the room: this node's, or one of regions that can receive it.

@@ -154,7 +154,14 @@ func (p *Planner) relocateRooms() {
 			})
 		case (state.TakeoverTime != 0 || state.IsRecovered) && r.Roster.GetWriter() != nil:
 			hasStarted = r.requestChange(reasonOverload, func() bool {
-				return excessCount > 0 && r.startRelocation(relocation{canReceive: func(load wire.Load) bool {
+				if excessCount <= 0 {
+					return false
+				}
+				// A room that would return to its members afterwards goes there at once.
+				if region := r.chooseRegion(p.Peers.ListRegions()); region != p.Self.Region {
+					return r.startRegionalRelocation(region)
+				}
+				return r.startRelocation(relocation{canReceive: func(load wire.Load) bool {
 					// Unlike a measured capacity, the participant limit has no noise.
 					return isLessUsed(load, state.ReservedCount) || load.GetUsedShare(r.GetState().ReservedCount) <= 1 &&
 						(p.GetOccupancy().ParticipantCount > resources.MaxParticipants || r.isMuchEmptier(load))

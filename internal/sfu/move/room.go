@@ -89,7 +89,7 @@ func (r *Room) GetMove() replication.Move {
 		return replication.Move{}
 	}
 	state := replication.Move{IsPending: true, Target: r.move.target, IsOptional: r.move.isOptional, Trial: r.move.trial}
-	if state.Count = r.changes.moves.getCount(r.planner.Loop.Now()); !r.move.isOptional && !r.planner.IsDraining() {
+	if state.Count = r.changes.moves.getCount(r.planner.Loop.Now()); !r.planner.IsDraining() {
 		state.Count++
 	}
 	return state

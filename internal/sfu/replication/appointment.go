@@ -155,10 +155,13 @@ func (g *Group) appointStandbys(kept []*Link, nodes ...*registry.Node) {
 		issueGrant := writer.IssueGrant
 		if len(kept) == 1 && g.canPrecede(kept[0], node) {
 			issueGrant, index = writer.IssueReservedGrant, 0
-		} else if !g.peers.IsNear(node.Address) {
+		} else if !g.peers.IsNear(node.Address) || len(kept) == 1 && kept[0].isPromoted && kept[0].IsRemote() {
+			// After a move to kept, a node of this region is the far standby.
 			issueGrant = writer.IssueLastGrant
 		}
-		link := g.newLink(wire.Standby{Grant: issueGrant(node.Address, node.Incarnation), Zone: node.Zone, Candidates: node.Candidates})
+		link := g.newLink(wire.Standby{
+			Grant: issueGrant(node.Address, node.Incarnation), Zone: node.Zone, Region: node.Region, Candidates: node.Candidates,
+		})
 		link.isUnready, g.appointed = index < len(kept), slices.Insert(g.appointed, index, link)
 	}
 	var grants [wire.MaxStandbys]roster.Grant
@@ -198,6 +201,7 @@ func (g *Group) installStandbys() {
 // Adopt continues the grant of the standby that ranked after this node.
 func (g *Group) Adopt(standby wire.Standby) {
 	link := g.newLink(standby)
+	g.peers.recordRegion(standby.Address, standby.Region)
 	// Sequence 1 would open the grant again if it has been closed.
 	link.sequence = 1
 	link.Peer = g.peers.watchStandby(link.Address)

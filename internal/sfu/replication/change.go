@@ -17,7 +17,7 @@ const (
 	ReasonNone Reason = iota
 	// ReasonCutOff means that it reaches no client of this node.
 	ReasonCutOff
-	// ReasonRegion means that the room lacks a near first standby, or the best far one.
+	// ReasonRegion means that the room lacks a near first standby, or a far one.
 	ReasonRegion
 	// ReasonDefect means that the first standby shares this node's zone, lacks capacity or has a fault, unlike a peer.
 	ReasonDefect

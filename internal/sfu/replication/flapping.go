@@ -8,7 +8,8 @@ import (
 )
 
 // On slow links every peer exceeds detector.StandbyTimeout in turn, and a successor is no better than the standby that
-// it replaces. So a node whose peers keep returning from short silences replaces a silent one only when its grant expires.
+// it replaces. So a node whose peers are mostly late, or keep returning from short silences, replaces a silent one
+// only when its grant expires.
 
 const (
 	// flappingPeriod is how long two such returns count. It is also how long a hung standby then stays for up to
@@ -24,13 +25,21 @@ type flappingHistory struct {
 	silentIncarnations map[string]uint64
 	// returnTimes are those of the latest two returns, the earlier first.
 	returnTimes [2]eventloop.Time
+	// areMostLate means that most peers' latest replies have taken half of the timeout.
+	areMostLate bool
 }
 
 func (s *Peers) updateFlapping() {
 	history, now := &s.flapping, s.config.Loop.Now()
 	previous := history.silentIncarnations
 	history.silentIncarnations = map[string]uint64{}
+	lateSurplus := 0
 	for _, peer := range s.config.Monitor.ListPeers() {
+		if peer.IsUp(detector.GrantLifetime) {
+			if lateSurplus--; peer.ReplyDelay >= detector.StandbyTimeout/2 {
+				lateSurplus += 2
+			}
+		}
 		switch {
 		case peer.Incarnation == 0 || peer.IsDown(detector.GrantLifetime):
 		case peer.IsDown(detector.StandbyTimeout):
@@ -39,12 +48,14 @@ func (s *Peers) updateFlapping() {
 			history.returnTimes = [...]eventloop.Time{history.returnTimes[1], now}
 		}
 	}
+	history.areMostLate = lateSurplus > 0
 }
 
 // isReturnAwaited reports whether the standby, which has failed, keeps its grant for now.
 func (l *Link) isReturnAwaited() bool {
 	g := l.group
-	returnTime := g.peers.flapping.returnTimes[0]
-	return returnTime != 0 && g.loop.Now().Sub(returnTime) < flappingPeriod && l.mayBeClaiming() &&
-		!l.Peer.IsDown(detector.GrantLifetime) && !g.source.HasWaitingRestriction()
+	history := &g.peers.flapping
+	isFlapping := history.returnTimes[0] != 0 && g.loop.Now().Sub(history.returnTimes[0]) < flappingPeriod
+	return (isFlapping || history.areMostLate) && l.mayBeClaiming() && !l.Peer.IsDown(detector.GrantLifetime) &&
+		!g.source.HasWaitingRestriction()
 }

@@ -64,7 +64,7 @@ type Peers struct {
 	ordered, candidates []*registry.Node
 	isOrderStale        bool
 	regions             placement.StandbyRegions
-	// remoteRegions holds, by address, the region of each node of the cell that is not in this node's.
+	// remoteRegions holds, by address, the region of each standby and each node of the cell that is not in this node's.
 	remoteRegions map[string]string
 	// assignedCounts holds, by rank and address, the participants that each standby covers.
 	assignedCounts [wire.MaxStandbys]map[string]int
@@ -95,6 +95,8 @@ func (s *Peers) ListCandidates() []*registry.Node { return s.candidates }
 type Duties struct {
 	// ReservedCount is the sum over the rooms that the node owns.
 	ReservedCount int
+	// IsOverloaded means that they exceed its capacity. It then also looks past the peers that cannot receive a room.
+	IsOverloaded bool
 	// Owners are the addresses for which it stands by, and NextStandbys those that it would adopt in a takeover.
 	Owners, NextStandbys []string
 	// SectionCounts holds, by region, the most further sections of any room whose roster the node writes.
@@ -131,7 +133,8 @@ func (s *Peers) UpdateWatches(duties Duties) {
 		if peer == nil {
 			peer = s.config.Monitor.Watch(candidate.Address, idleHeartbeatInterval, 0)
 		}
-		if !peer.IsDown(detector.StandbyTimeout) && !peer.Load.IsDraining {
+		isFull := duties.IsOverloaded && peer.Load.GetUsedShare(0) > 1-MinFreeShare
+		if !peer.IsDown(detector.StandbyTimeout) && !peer.Load.IsDraining && !isFull {
 			usableCounts[candidate.Region]++
 		}
 	}

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"slices"
-	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/placement"
 	"github.com/curvato/steadycall/internal/cluster/registry"
@@ -13,9 +12,6 @@ import (
 // More share the loss of a region more evenly, and cost heartbeats over long distances.
 const remotePeerCount = 3
 
-// minRoundTripGain exceeds the noise of a measured distance, on which a far standby would alternate between two regions.
-const minRoundTripGain = 20 * time.Millisecond
-
 // orderNodes reads the cell again.
 func (s *Peers) orderNodes() {
 	nodes := s.config.ListNodes()
@@ -23,16 +19,26 @@ func (s *Peers) orderNodes() {
 	s.regions = placement.StandbyRegions{Own: s.config.Self.Region}
 	clear(s.remoteRegions)
 	for _, node := range nodes {
-		if node.Region != s.regions.Own {
-			s.remoteRegions[node.Address] = node.Region
-			if !slices.Contains(s.regions.Others, node.Region) {
-				s.regions.Others = append(s.regions.Others, node.Region)
-			}
+		s.recordRegion(node.Address, node.Region)
+		if node.Region != s.regions.Own && !slices.Contains(s.regions.Others, node.Region) {
+			s.regions.Others = append(s.regions.Others, node.Region)
+		}
+	}
+	// A standby may be outside the cell, if that has shrunk or the room has come from another.
+	for g := range s.groups.IterateValues() {
+		for _, link := range slices.Concat(g.standbys, g.appointed) {
+			s.recordRegion(link.Address, link.Region)
 		}
 	}
 }
 
-// GetRegion returns the region of the node at address. A node that has left the registry counts as near.
+func (s *Peers) recordRegion(address, region string) {
+	if region != s.config.Self.Region {
+		s.remoteRegions[address] = region
+	}
+}
+
+// GetRegion returns the region of the node at address. A node that is neither in the cell nor a standby counts as near.
 func (s *Peers) GetRegion(address string) string {
 	if region, isRemote := s.remoteRegions[address]; isRemote {
 		return region
@@ -50,13 +56,6 @@ func (s *Peers) hasNearStandby(standbys []wire.Standby) bool {
 	return slices.ContainsFunc(standbys, func(standby wire.Standby) bool { return s.IsNear(standby.Address) })
 }
 
-// isMuchNearer reports whether node is healthy, and nearer by minRoundTripGain than the one at address.
-func (s *Peers) isMuchNearer(node *registry.Node, address string) bool {
-	getRoundTrip := func(region string) time.Duration { return s.config.Distances.GetRoundTrip(s.regions.Own, region) }
-	return getRoundTrip(node.Region)+minRoundTripGain < getRoundTrip(s.GetRegion(address)) &&
-		!s.config.Monitor.GetPeer(node.Address).Load.IsDegraded()
-}
-
 // findRegionChange gives a room a near first standby and a far second one, if it lacks that and can have it.
 // A region's loss can leave both far, and its return finds both near. near and far may be nil.
 func (g *Group) findRegionChange(first *Link, near, far *registry.Node) Change {
@@ -69,7 +68,7 @@ func (g *Group) findRegionChange(first *Link, near, far *registry.Node) Change {
 		start = func() bool { return g.promoteLast(first) }
 	case first.IsRemote() && last.IsRemote() && near != nil:
 		start = func() bool { return g.ReplaceFirstStandby(first, near) }
-	case !first.IsRemote() && far != nil && (!last.IsRemote() || peers.isMuchNearer(far, last.Address)):
+	case !first.IsRemote() && far != nil && !last.IsRemote():
 		start = func() bool { return g.replaceStandby(last, first, far) }
 	}
 	if start == nil {
