@@ -41,7 +41,8 @@ Standbys rank by epoch, and a new one had the highest. So each new near standby 
 Any rise of `LastEpoch` ends a reservation, so a restored header cannot issue one twice. The margins for lost epochs rose from 8 to 64, and from 256 to 1,024.
 The new near standby leaves a takeover to the far one until it has checked its paths. After seven replacements, the next restores the order the old way.
 
-The far standby is still replaced when a much nearer region has returned. The room then has only its near standby for about a second.
+I had kept the replacement of a far standby by one in a much nearer region. On 63 simulated nodes, a surge then still dropped 67 far standbys: they had overflowed to the next region, and the nearer one
+had capacity again by the next sample. That rule is deleted. A call whose region is lost may therefore first go to the more distant region, and then moves to its members.
 
 ## Verifying a successor
 
@@ -50,7 +51,30 @@ their offers list its candidates among the first standby's, and it answers their
 
 Giving an idle node one room as a test was simpler, but that room would lose a standby. A probe under an epoch of its own would need a low priority, and browsers prune such pairs.
 
+## 63 nodes in `controltest`
+
+Three regions had 900 members in calls, and a surge of 1,800. The limit was 110 a node. Each fault began 4 s into the surge, and lasted 20 s.
+
+| Fault | Result |
+|---|---|
+| None | No far standby is dropped, and no room moves |
+| A third of the new clients answer only standbys | One trial for each node, and no earlier call moves |
+| Store delays of up to 2 s, or 500 kbps between nodes | No earlier call moves or rejoins |
+| 500 ms more each way between nodes | 2,210 drops in 10 s at first, since the peers never returned from a silence. None, once mostly late replies count too. |
+| A region is lost and returns | The rooms are back in 10 s, and the changes end 30 s later |
+
+| All nodes restart within 10 s | Drops | Rooms moved twice | Last 10 s with over 5 moves |
+|---|---|---|---|
+| Before | 5,000 | 178 | 60 to 70 s |
+| With the decision | 2,550 | 274 | 70 to 80 s |
+| Overload moves four times as fast, and straight to the members' region | 2,500 | 264 | 90 to 100 s |
+| Also a short cooldown for a failed attempt, and candidates beyond the full peers | 2,580 | 103 | 70 to 80 s |
+| Also a limit on what a node recovers in its first 10 s | 2,110 | 39 | 20 to 30 s |
+
+The first node to start had recovered over 1,000 participants, and could not restart their ICE any faster. Three changes to the moves missed that cause.
+
 ## Cost
 
 A restarted node becomes a standby after 3 to 6 s, and not at once. A probe costs two clients an ICE restart.
 A node gets no optional work for one to two minutes after a low measurement of its capacity.
+A node that has just started recovers its participant limit at once, and as much again each 4 s, for 10 s. If no other node follows, the rest wait that long.

@@ -1,8 +1,9 @@
 # Tests replaced with the verification of successors
 
-Both waited for a node that reaches no client to displace a standby, which no longer happens.
+The first two waited for a node that reaches no client to displace a standby, which no longer happens.
 
 | Test | Replacement |
 |---|---|
 | `TestRoomFailsOverTwiceWhenTheStoreFailsDuringAFailedReplacement`, an expected failure | `TestRoomFailsOverTwiceWhenTheStoreFailsWhileABlockedSuccessorIsProbed` has the same cluster, faults and deadlines. It takes the room whose clients are first offered that node. |
 | `TestInheritedUnreliableStandbyThatReachesNoClientLosesTheFirstRank` | `TestInheritedStandbyThatReachesNoClientLosesTheFirstRank` blocks the node when it has become a standby, and has the same deadlines and checks. |
+| The last check of `TestRoomsSurviveTheLossOfTheirRegionAndReturn`: a room takes its far standby from the returned region | A working far standby now stays, which the same test checks after a further minute. |

@@ -6,6 +6,6 @@
 
 **Cause.** The random witnesses could all be in other regions, so the near standby was no sooner than the far one. And the second standby's wait of 150 ms did not depend on the first one's work.
 
-**Fix.** One witness is a gateway of the standby's region. The second standby waits 25 ms more for each 100 rooms of that owner, 450 ms more while no client knows it, and again after each takeover that the first announces. None of that applies if the first has failed too.
+**Fix.** One witness is a gateway of the standby's region. The second standby waits 25 ms more for each 100 rooms of that owner, 450 ms more while no client knows it, and again after each takeover that the first announces. None of that applies if the first is known to have failed too.
 
 **Test.** `TestCrashAmongManyDistantGatewaysKeepsRoomsInTheirRegion`, `TestSecondStandbyWaitsLongerForABusyFirst` and `TestSnapshotsOfManyRoomsDelayNoHeartbeatOnSlowLinks`.

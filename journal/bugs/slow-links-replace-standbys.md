@@ -6,6 +6,6 @@
 
 **Cause.** Each peer in turn exceeded the timeout of 0.6 s, and its successor was no better.
 
-**Fix.** After two returns from such a silence within a minute, a node keeps a silent standby until its grant expires, after 3 s. A waiting mute or removal ends that.
+**Fix.** After two returns from such a silence within a minute, or while most replies are late, a node keeps a silent standby until its grant expires, after 3 s. A waiting mute or removal ends that.
 
-**Test.** `TestLinksWithLongDelaysCauseNoEndlessReplacements`.
+**Test.** `TestLinksWithLongDelaysCauseNoEndlessReplacements` and `TestDelayOfAllLinksReplacesNoStandby`.

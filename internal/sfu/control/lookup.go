@@ -2,8 +2,10 @@ package control
 
 import (
 	"slices"
+	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/liveness"
+	"github.com/curvato/steadycall/internal/cluster/placement"
 	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
@@ -18,11 +20,23 @@ import (
 
 // This file connects the node to its lookups and its scan of the store.
 
+// After a restart of all nodes, the first to start would recover every room, and need a minute to pass them on.
+// So for startupPeriod a node recovers its participant limit at once, and as much again in each recoveryInterval.
+// A longer interval delays the rejoins where no other node follows.
+const startupPeriod, recoveryInterval = 10 * time.Second, 4 * time.Second
+
+func (n *Node) mustDeferRecovery(lookupCount int) bool {
+	age := n.loop.Now().Sub(n.startTime)
+	maxCount := float64(n.getResources().MaxParticipants) * (1 + float64(age)/float64(recoveryInterval))
+	return age < startupPeriod && float64(n.participantCount+lookupCount*placement.DefaultRoomSize) > maxCount
+}
+
 func (n *Node) startLookups() {
 	n.renewer = lookup.NewRenewer(n.store, n.self.Address)
 	n.lookups = lookup.NewService(lookup.Config{
 		Loop: n.loop, Logger: n.logger, Store: n.store, Network: n.config.Network, Monitor: n.monitor,
 		Holder: roomHolder{n}, Address: n.self.Address, GetRetiredEpoch: n.archive.GetRetiredEpoch, IsInLostRegion: n.cluster.IsInLostRegion,
+		MustDeferRecovery: n.mustDeferRecovery,
 	})
 	n.scanner = cleanup.Start(cleanup.Config{
 		Loop: n.loop, Logger: n.logger, Store: n.store, Network: n.config.Network, Registry: n.registry,

@@ -124,6 +124,7 @@ type Node struct {
 	growth                                                        placement.GrowthForecast
 	capacities                                                    placement.CapacityHistory
 
+	startTime        eventloop.Time
 	maintenanceTimer *eventloop.Timer
 	// gatewayLossTime is when no gateway last reached this node, and servedTime when it was
 	// last not alone in that. Both are on the monitor's running clock.
@@ -146,6 +147,7 @@ type Node struct {
 func New(config Config) *Node {
 	n := &Node{
 		config: config, loop: config.Loop, logger: config.Logger, distances: placement.NewDistances(config.Region),
+		startTime: config.Loop.Now(),
 		self: registry.Node{
 			Name: config.Name, Address: config.Address, Zone: config.Zone, Region: config.Region,
 			Incarnation: config.Random.Uint64() | 1, Candidates: config.Candidates,

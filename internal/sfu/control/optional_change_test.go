@@ -149,6 +149,9 @@ func TestChangesEndAfterARestartOfAllNodes(t *testing.T) {
 		node.Restart()
 		c.Loop.RunFor(time.Second)
 	}
+	if count := c.Nodes[0].Node.GetStatus().TakeoverCount; count*restartRoomSize > 2*restartCapacity {
+		t.Errorf("the first node has recovered %d rooms of %d, expected at most twice its limit of %d", count, restartRoomSize, restartCapacity)
+	}
 	c.Loop.RunFor(time.Minute)
 	if counts := listParticipantCounts(c); slices.Max(counts) > restartCapacity || slices.Max(slices.Collect(maps.Values(moveCounts))) > 1 {
 		t.Errorf("participant counts %v and moves %v, expected at most %d and 1", counts, moveCounts, restartCapacity)

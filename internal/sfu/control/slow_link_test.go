@@ -118,3 +118,22 @@ func TestLinksWithLongDelaysCauseNoEndlessReplacements(t *testing.T) {
 	checkTakeoverCount(t, c, 0)
 	checkSessionCount(t, clients, 1)
 }
+
+func TestDelayOfAllLinksReplacesNoStandby(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{NodeCount: 12})
+	clients := startPairs(c, "call-", 12)
+	c.Loop.RunFor(5 * time.Second)
+	startTime, drops := c.Loop.Now(), standbyDrops{}
+	c.GetExtraDelay = func(source, target *process) time.Duration {
+		if source.Node == nil || target.Node == nil {
+			return 0
+		}
+		return min(c.Loop.Now().Sub(startTime)/4, 500*time.Millisecond)
+	}
+	c.ObserveEnvelope = drops.observeEnvelope
+	checkMediaHolds(t, c, 10*time.Second, clients, nil)
+	if len(drops) > 0 {
+		t.Errorf("standbys dropped: %v, expected none", drops)
+	}
+}

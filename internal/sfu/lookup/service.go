@@ -73,6 +73,9 @@ type Config struct {
 	Address string
 	// GetRetiredEpoch returns the highest epoch that this node has seen for the room with header.
 	GetRetiredEpoch func(header roster.Header) profile.Epoch
+	// MustDeferRecovery, if it is set, reports whether the node leaves further rooms with members to other nodes for
+	// now. lookupCount lookups are in progress.
+	MustDeferRecovery func(lookupCount int) bool
 	// IsInLostRegion reports whether the region of the node at address is silent, and its clients have lost their media.
 	IsInLostRegion func(address string) bool
 }
@@ -99,7 +102,11 @@ func (s *Service) HandleLocate(address string, request *wire.Locate) {
 	if address != "" && !slices.Contains(l.gateways, address) {
 		l.gateways = append(l.gateways, address)
 	}
-	if isNew && !l.finishIfHeld() {
+	switch {
+	case !isNew || l.finishIfHeld():
+	case request.IsAdmitted && s.MustDeferRecovery != nil && s.MustDeferRecovery(len(s.lookups)-1):
+		l.finish(wire.Location{})
+	default:
 		l.readHeader()
 	}
 }

@@ -25,7 +25,7 @@ type flappingHistory struct {
 	silentIncarnations map[string]uint64
 	// returnTimes are those of the latest two returns, the earlier first.
 	returnTimes [2]eventloop.Time
-	// areMostLate means that most peers' latest replies have taken half of the timeout.
+	// areMostLate means that most of the replies that have just arrived were late by half of the timeout.
 	areMostLate bool
 }
 
@@ -35,7 +35,7 @@ func (s *Peers) updateFlapping() {
 	history.silentIncarnations = map[string]uint64{}
 	lateSurplus := 0
 	for _, peer := range s.config.Monitor.ListPeers() {
-		if peer.IsUp(detector.GrantLifetime) {
+		if now.Sub(peer.GetContactTime().Add(peer.ReplyDelay)) < detector.StandbyTimeout/2 {
 			if lateSurplus--; peer.ReplyDelay >= detector.StandbyTimeout/2 {
 				lateSurplus += 2
 			}
