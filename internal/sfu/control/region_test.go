@@ -179,9 +179,9 @@ func TestRoomWithOneSectionMovesToItsMembersWithoutARejoin(t *testing.T) {
 	c := newRegionalCluster(t, 3, 0)
 	blockRelays(c)
 	clients := joinFromRegions(c, "room", "us", "in", "in", "in", "in", "in", "in")
-	waitForHolderRegions(c, 30*time.Second, "room", "in in eu")
+	waitForHolderRegions(c, 30*time.Second, "room", "in in us")
 	clients = append(clients, joinFromRegions(c, "room", "us", "us", "us", "us", "eu")...)
-	waitForHolderRegions(c, 30*time.Second, "room", "eu eu us")
+	waitForHolderRegions(c, 30*time.Second, "room", "eu eu in")
 	owner, _ := c.GetRoles("room")
 	// One more member in us makes that region a little better.
 	clients = append(clients, joinFromRegions(c, "room", "us")...)

@@ -89,6 +89,7 @@ func newOwner(t *testing.T, zones ...string) *testOwner {
 	})
 	o.group.CheckStandbys()
 	loop.RunFor(time.Second)
+	peers.UpdateWatches(replication.Duties{})
 	if count := len(o.group.ListLinks()); count != wire.MaxStandbys {
 		t.Fatalf("expected %d standbys, actual %d", wire.MaxStandbys, count)
 	}
