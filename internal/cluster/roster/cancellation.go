@@ -34,7 +34,7 @@ func (w *Writer) StageCancellation(identity, requestID string) (isStaged bool) {
 func (w *Writer) isAtCancellationLimit(identity string) bool {
 	identityCount, roomCount := 0, 0
 	for _, removal := range slices.Concat(w.removals, w.stagedRemovals) {
-		if removal.RequestID != "" && w.isActive(removal) {
+		if removal.RequestID != "" && removal.Identity != "" && w.isActive(removal) {
 			if roomCount++; removal.Identity == identity {
 				identityCount++
 			}

@@ -1,6 +1,10 @@
 package roster
 
-import "github.com/curvato/steadycall/protocol"
+import (
+	"fmt"
+
+	"github.com/curvato/steadycall/protocol"
+)
 
 // CommandID identifies a command within a room. It is zero for any other cause of a change.
 type CommandID struct {
@@ -30,4 +34,29 @@ func (c *Change) GetEndSequence() uint32 {
 		return c.Command.Command.Sequence
 	}
 	return 0
+}
+
+// CallResult is the outcome of an end or removal of the server API that has taken effect without a Change.
+type CallResult struct {
+	// Version is the one whose enforcement the request awaits. WasAbsent means that it has found no member.
+	Version   uint64 `json:"version"`
+	WasAbsent bool   `json:"absent,omitempty"`
+}
+
+// newCallKey returns a key that no cancellation has, since each of those has an identity.
+func newCallKey(id CommandID) Removal {
+	return Removal{RequestID: fmt.Sprintf("%016x %s %t %s", id.CallID, id.Command.Action, id.Command.RevokesTokens, id.Command.Identity)}
+}
+
+// StageCallResult keeps result for Retention.
+func (w *Writer) StageCallResult(id CommandID, result CallResult) {
+	removal := newCallKey(id)
+	removal.Result, removal.Expiry = result, w.Clock.GetUpperBound().Add(Retention)
+	w.stageRemoval(removal)
+}
+
+// FindCallResult returns what StageCallResult has kept for id.
+func (w *Writer) FindCallResult(id CommandID) (result CallResult, isFound bool) {
+	removal := w.getRemoval(newCallKey(id))
+	return removal.Result, w.isActive(removal)
 }

@@ -32,6 +32,8 @@ type Removal struct {
 	LastInvitationVersion uint64 `json:"lastInvitation,omitzero"`
 	// MemberID is that of the latest member of Identity that was removed, or 0.
 	MemberID protocol.MemberID `json:"member,omitzero"`
+	// Result is set in a record with a RequestID and no Identity, which refuses nothing.
+	Result CallResult `json:"result,omitzero"`
 	// Override, unless it is zero, makes this a record that refuses only those invitations.
 	Override Override `json:"override,omitzero"`
 }
@@ -172,6 +174,9 @@ func (r Removal) hasSameKey(other Removal) bool { return compareRemovals(r, othe
 func (r Removal) mergeTimes(other Removal) Removal {
 	r.LastIssueMillis, r.Expiry = max(r.LastIssueMillis, other.LastIssueMillis), max(r.Expiry, other.Expiry)
 	r.LastInvitationVersion, r.MemberID = max(r.LastInvitationVersion, other.LastInvitationVersion), max(r.MemberID, other.MemberID)
+	if other.Result.Version > r.Result.Version {
+		r.Result = other.Result
+	}
 	if other.Override.Serial > r.Override.Serial {
 		r.Override = other.Override
 	}

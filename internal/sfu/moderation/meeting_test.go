@@ -170,3 +170,41 @@ func TestRepeatedEndRevokesNoTokenFromAfterItsFirstArrival(t *testing.T) {
 	m.awaitReply(endWithKey)
 	checkEqual(t, "the member count after the repetition", 1, len(m.ReadRoster(room).Members))
 }
+
+func TestKeyedRequestThatStagesNoChangeIsRecognized(t *testing.T) {
+	for _, action := range []protocol.CommandAction{protocol.ActionEnd, protocol.ActionRemove} {
+		for _, isOvertaken := range []bool{false, true} {
+			t.Run(fmt.Sprint(action, isOvertaken), func(t *testing.T) {
+				t.Parallel()
+				m := startMeeting(t, 0, 0)
+				sendWithKey := func(done func(*protocol.Error)) {
+					core := m.Gateways[0].Gateway
+					core.RunWithIdempotencyKey("key", func() {
+						if action == protocol.ActionEnd {
+							core.EndRoom(room, controltest.MapPending(done))
+						} else {
+							core.RemoveMember(room, m.host.Claims.Identity, controltest.MapPending(done))
+						}
+					})
+				}
+				expected := protocol.ErrorNotFound
+				if isOvertaken {
+					// The gateway reads the header before the leave commits.
+					owner, _ := m.GetRoles(room)
+					owner.SetPaused(true)
+					m.Loop.RunAfter(50*time.Millisecond, func() { owner.SetPaused(false) })
+					m.host.Leave()
+					m.Loop.RunFor(20 * time.Millisecond)
+					expected = ""
+				} else {
+					m.leaveRoom(m.host)
+				}
+				checkEqual(t, "the first reply", expected, m.awaitReply(sendWithKey))
+				m.Loop.RunFor(time.Minute)
+				m.joinWithNewToken(m.host)
+				checkEqual(t, "the repetition's reply", expected, m.awaitReply(sendWithKey))
+				checkEqual(t, "the member count", 1, len(m.ReadRoster(room).Members))
+			})
+		}
+	}
+}

@@ -96,15 +96,35 @@ func (r *Room) endMeeting(request *wire.AdminRequest, reply func(wire.AdminReply
 		// A join with a revoked token precedes request, and so does the meeting that it has started.
 		hasEnded = hasEnded && !slices.ContainsFunc(staged.ListRecords(), r.writer.IsTokenRevoked)
 	}
-	if request.WasEmpty && (hasEnded || staged.GetMemberCount() == 0) {
-		reply = replyAbsence(request, reply)
-	}
-	if hasEnded {
-		r.writer.StageMeetingEnd(staged.GetMeeting().StartVersion)
-		r.enforceEnd(r.writer.GetEndVersion(), reply)
+	if !hasEnded && staged.GetMemberCount() > 0 {
+		r.stageEnd(request.Command, staged.GetMemberCount() > maxAnnouncedEndSize, reply)
 		return
 	}
-	r.stageEnd(request.Command, staged.GetMemberCount() > maxAnnouncedEndSize, reply)
+	if hasEnded {
+		version = staged.GetMeeting().StartVersion
+	}
+	r.writer.StageMeetingEnd(version)
+	r.concludeRequest(request, roster.CallResult{Version: r.writer.GetEndVersion(), WasAbsent: request.WasEmpty}, reply)
+}
+
+// concludeRequest awaits result. It first stores that if request has an idempotency key which no change names.
+func (r *Room) concludeRequest(request *wire.AdminRequest, result roster.CallResult, reply func(wire.AdminReply)) {
+	if request.HasIdempotencyKey && r.writer.Staged.FindCommand(request.Command) == nil {
+		r.writer.StageCallResult(request.Command, result)
+	}
+	r.enforceResult(request, result, reply)
+}
+
+// enforceResult answers an end or a removal once the leaves up to result.Version are enforced.
+func (r *Room) enforceResult(request *wire.AdminRequest, result roster.CallResult, reply func(wire.AdminReply)) {
+	if result.WasAbsent {
+		reply = replyAbsence(request, reply)
+	}
+	if request.Action == wire.AdminEndRoom {
+		r.enforceEnd(result.Version, reply)
+	} else {
+		r.enforceRestriction(newRestriction(request, result.Version), reply)
+	}
 }
 
 // enforceEnd awaits the leaves of all members that had joined at version.
@@ -161,10 +181,8 @@ func (r *Room) removeIdentity(request *wire.AdminRequest, reply func(wire.AdminR
 		}
 	}
 	// The error of a host's command says that nothing has changed.
-	if record == nil || !wasPresent && request.Command.SenderID == 0 {
-		reply = replyAbsence(request, reply)
-	}
-	r.enforceRestriction(newRestriction(request, staged.GetVersion()), reply)
+	wasAbsent := record == nil || !wasPresent && request.Command.SenderID == 0
+	r.concludeRequest(request, roster.CallResult{Version: staged.GetVersion(), WasAbsent: wasAbsent}, reply)
 }
 
 // muteIdentity mutes the identity's member, who may have joined again meanwhile.

@@ -9,6 +9,7 @@ import (
 
 // A command has one outcome, although its client and its gateways can each send several copies:
 //   - An accepted command stages a change that names it. A repetition finds that, and only completes and awaits it.
+//     An end or removal with an idempotency key stores a roster.CallResult if it has no change to stage.
 //   - A refused command stages nothing. A copy from an earlier connection is not run, and the owner and the gateway
 //     answer any other from their wire.CommandRefusals.
 
@@ -17,6 +18,10 @@ const identityBurstCommands = 2 * protocol.MaxPendingCommands
 
 // runCommand runs a command of a member or of the server API.
 func (r *Room) runCommand(request wire.AdminRequest, reply func(wire.AdminReply)) {
+	if result, isFound := r.writer.FindCallResult(request.Command); isFound {
+		r.enforceResult(&request, result, reply)
+		return
+	}
 	command, first := request.Command.Command, r.writer.Staged.FindCommand(request.Command)
 	var refusal *protocol.Error
 	if sender := r.members.Get(request.Command.SenderID); sender != nil && sender.state.Record.RequestID == request.RequestID {
