@@ -121,7 +121,7 @@ func (w *Writer) GetOverride(identity string, startVersion uint64) Override {
 func (w *Writer) StageOverride(identity string, override Override) {
 	override.Serial, override.Version = w.getRemoval(newOverrideKey(identity)).Override.Serial+1, w.Staged.version
 	removal := Removal{Identity: identity, Expiry: w.Clock.GetUpperBound().Add(OverrideLifetime), Override: override}
-	if override.DemotedRights.IsHost {
+	if present := w.Staged.GetMember(w.Staged.FindIdentity(identity)); override.DemotedRights.IsHost && present != nil && present.Rights.IsHost {
 		removal.LastInvitationVersion = w.Staged.version
 	}
 	w.stageRemoval(removal)

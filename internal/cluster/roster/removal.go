@@ -43,6 +43,11 @@ func (w *Writer) StageRevocation(identity string, token protocol.TokenPeriod, no
 	removal := w.newRevocation(identity, token, w.Staged.version, nowMillis)
 	switch present := w.Staged.GetMember(w.Staged.FindIdentity(identity)); {
 	case present == nil:
+		earlierVersion := w.getRemoval(removal).LastInvitationVersion
+		if leave := w.Staged.FindIdentityLeave(identity); leave != nil && uint64(leave.Record.ID) <= earlierVersion {
+			// The identity has not joined since its previous revocation, which decides whose guests may reload.
+			removal.LastInvitationVersion = earlierVersion
+		}
 	case present.Token.IssueMillis <= removal.LastIssueMillis:
 		removal.MemberID = present.ID
 	default:

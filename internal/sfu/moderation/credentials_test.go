@@ -233,3 +233,34 @@ func TestHolderThatHasOnlyWaitedCannotReplaceTheAdmittedGuest(t *testing.T) {
 		checkEqual(t, "the guest's return without a leave", "admitted", describeJoin(m.joinWithToken(token, guest.ResumeToken)))
 	})
 }
+
+func TestHolderCannotReplaceAGuestThatHasLostOnlyItsConnection(t *testing.T) {
+	runInBothLayouts(t, func(t *testing.T, m *meeting) {
+		token := m.createInvitation(m.host)
+		guest := m.joinWithToken(token, "")
+		m.Loop.RunFor(2 * time.Second)
+		guest.Disconnect()
+		guest.IsSignallingBlocked = true
+		m.Loop.RunFor(2 * time.Second)
+		checkEqual(t, "the second holder's join", "forbidden", describeJoin(m.joinWithToken(token, "")))
+	})
+}
+
+func TestLaterActionOnAFormerIssuerLetsItsGuestReload(t *testing.T) {
+	for name, actions := range map[string][2]command{
+		"block":   {{Action: protocol.ActionDemote, Rights: hostRight}, {Action: protocol.ActionBlock, Sources: microphone}},
+		"removal": {{Action: protocol.ActionRemove}, {Action: protocol.ActionRemove}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := startMeeting(t, 0, 0)
+			issuer := m.startClient(func(c *client) { c.Claims.Rights.IsHost = true })
+			guest := m.joinWithToken(m.createInvitation(issuer), "")
+			actions[0].Identity, actions[1].Identity = issuer.Claims.Identity, issuer.Claims.Identity
+			m.runHostCommands(actions[0])
+			m.leaveRoom(guest)
+			m.runHostCommands(actions[1])
+			checkEqual(t, "the guest's return", "admitted", describeJoin(m.joinWithToken(guest.Join.Token, guest.ResumeToken)))
+		})
+	}
+}

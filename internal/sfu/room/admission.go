@@ -74,7 +74,9 @@ func (r *Room) decideJoin(request *wire.Attach) (moderation.Join, *protocol.Erro
 	return moderation.DecideJoin(r.writer, moderation.JoinRequest{
 		Record: request.Member, Credentials: request.Credentials,
 		Generation: r.service.config.GetGeneration(), Time: r.loop.GetWallTime(),
-		IsPresentLeaving: present != nil && present.state.IsLeaving, HasPresentQuit: present != nil && present.state.HasQuit(),
+		IsPresentLeaving: present != nil && present.state.IsLeaving,
+		// The state of a member in a further section lacks its session.
+		HasPresentQuit: present != nil && present.state.HasQuit() && (present.isLocal() || !present.media.IsConnected()),
 	})
 }
 
