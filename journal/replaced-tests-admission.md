@@ -8,7 +8,7 @@
 | `TestOnlyAMemberThatHasTimedOutReturnsWithAnExpiredToken`, case "second use" | A second use is accepted. It is refused after the token's own 10 minutes, and after a join with another token. | A page that is reloaded during its join has only the earlier return token. |
 | `TestInvitationAdmitsANewIdentityWithoutTheHostRight` | It expects the issuer too. | A new claim |
 | `TestFirstFormatOpensWhole` | It expects the missing rights. | It asserted the bug. |
-| `TestStoreRestartWithoutALossKeepsItsGenerationAndTokens` | The earliest issue time must be unchanged, not 0. | A new store has one. |
+| `TestStoreRestartWithoutALossKeepsItsGenerationAndTokens`, `TestRestartOfEveryProcessWaitsForALostNode` | The earliest issue time must be unchanged, not 0. | A new store has one. |
 | The tests that resume after a restore: `restartWithBackup`, `restoreAfterChange`, `TestRestoredClusterResumesItsMembers` | The operator runs `accept-earlier-tokens`. | `TestResumeAfterARestoreNeedsTheOperatorsConsent` covers the default. |
 | `CheckRosters`, `awaitViews`, `TestFaultsChangeNoOutcomeOfASchedule` | A client without the host right must lack the waiting guests. | Only hosts receive them. |
 | The black-box checker | A room with waiting guests is checked by each client's view, like one with an audience. After a restore, a resume must fail, and its member may time out. | The same two changes |

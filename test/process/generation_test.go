@@ -88,7 +88,7 @@ func TestRestartOfEveryProcessWaitsForALostNode(t *testing.T) {
 	waitForReadinessText(t, fixture, lost.Address)
 	expectCommandFailure(t, "steadycall admin retire", fixture.getAdminArguments("rooms")...)
 	fixture.runAdmin("open-generation")
-	if later := queryAdmin[gateway.GenerationStatus](fixture, "generation"); later.ID != earlier.ID || !later.MinIssueTime.IsZero() {
+	if later := queryAdmin[gateway.GenerationStatus](fixture, "generation"); later.ID != earlier.ID || !later.MinIssueTime.Equal(earlier.MinIssueTime) {
 		t.Errorf("the generation is %+v, expected %+v", later, earlier)
 	}
 	fixture.joinRoom("standup", "bob")
