@@ -88,6 +88,7 @@ func (r *room) checkDeliveries(s *session) {
 	var latestTime time.Duration
 	var deliveries []*record.Event
 	deliveryTimes, latestSendTimes := map[*message]time.Duration{}, map[*session]time.Duration{}
+	deliveryConnections := map[*message]int64{}
 	for _, event := range s.events {
 		if event.Received != nil && event.Received.DataGap != nil {
 			// A client that was offline learns of the loss late.
@@ -112,6 +113,12 @@ func (r *room) checkDeliveries(s *session) {
 		r.expect(DataIntegrity, event.Time, isAfterJoin, "%s got %.12q from before its join", s, m.Text)
 		if earlierTime, isRepeat := deliveryTimes[m]; m.sender != s {
 			followsGap := m.IsReliable() && len(gapTimes) > 0 && gapTimes[len(gapTimes)-1] > earlierTime
+			// The resume of this connection could not name a message that an earlier one has delivered since.
+			isReplay := m.IsReliable() && event.Connection != 0 && r.getRequestTime(event) < earlierTime &&
+				event.Connection != deliveryConnections[m]
+			if deliveryConnections[m] = event.Connection; isRepeat && isReplay {
+				continue
+			}
 			if r.expect(DataUniqueness, event.Time, !isRepeat || followsGap, "%s got %.12q twice", s, m.Text); isRepeat {
 				r.report.EventCounts["repeated messages after "+r.getFaultName(event.Time)]++
 				continue
