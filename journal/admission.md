@@ -32,9 +32,9 @@ It refuses tokens that are dated before its creation. Undated tokens are accepte
 
 ## A restore
 
-A resume is checked by the access token with which its member joined, so it needs no new claim. The first version refused it for good. That made `accept-earlier-tokens` useless, since the command needs an open generation, and the clients resume within a second of that. The refusal now has `retryAfterMs`.
+A resume is checked by the access token with which its member joined, so it needs no new claim. The first version refused it for good. That made `accept-earlier-tokens` useless, since the command needs an open generation, and the clients resume within a second of that. The second let them retry until their timeout, so a client kept a wrong roster for over 30 s without being told. The refusal now has `retryAfterMs` for 15 s.
 
-**Cost.** By default, every call in a backup ends. Its clients retry for 30 s before they learn that.
+**Cost.** By default, every call in a backup ends. Its clients retry for 15 s before they learn that.
 
 ## A join that commits after a loss of the store
 

@@ -6,6 +6,7 @@
 | `attachClient` in `room/room_test.go` | A resume names its join's version, not 0. | The same |
 | `TestGuestWhoMustWaitDoesSoBeforeTheFirstHost` | The guest reloads with its invitation and its return token. | An invitation's admission belongs to its client. |
 | `TestOnlyAMemberThatHasTimedOutReturnsWithAnExpiredToken`, case "second use" | A second use is accepted. It is refused after the token's own 10 minutes, and after a join with another token. | A page that is reloaded during its join has only the earlier return token. |
+| The reference model | A host's `remove` of a former member without an admission must answer `not-found` and change nothing. | It allowed either reply, with a change. |
 | `TestInvitationAdmitsANewIdentityWithoutTheHostRight` | It expects the issuer too. | A new claim |
 | `TestFirstFormatOpensWhole` | It expects the missing rights. | It asserted the bug. |
 | `TestStoreRestartWithoutALossKeepsItsGenerationAndTokens`, `TestRestartOfEveryProcessWaitsForALostNode` | The earliest issue time must be unchanged, not 0. | A new store has one. |

@@ -145,13 +145,10 @@ func (r Record) CheckToken(period protocol.TokenPeriod) *protocol.Error {
 }
 
 // CheckResume refuses the resume of a member that has joined with period, if a restore may have undone its removal.
-// After any other loss, a room continues only from a current copy. The client may retry until its member times out,
-// which gives an operator the time for AcceptEarlierTokens.
+// After any other loss, a room continues only from a current copy.
 func (r Record) CheckResume(period protocol.TokenPeriod) *protocol.Error {
-	refusal := r.CheckToken(period)
-	if !r.IsRestored || refusal == nil {
+	if !r.IsRestored {
 		return nil
 	}
-	refusal.RetryAfterMillis = time.Second.Milliseconds()
-	return refusal
+	return r.CheckToken(period)
 }

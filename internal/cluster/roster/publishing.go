@@ -14,7 +14,12 @@ func (r Record) ApplyMute(sources protocol.Publishing, version uint64) Record {
 func (r Record) ApplyUpdate(update protocol.Update) Record {
 	if update.Sequence > r.UpdateSequence {
 		r.UpdateSequence = update.Sequence
-		r.setSources(update.Publishing, r.MuteVersions.GetLaterSources(*update.RequestVersions).Union(r.GetForbiddenSources()))
+		withheld := r.MuteVersions.GetLaterSources(*update.RequestVersions).Union(r.GetForbiddenSources())
+		if !r.Rights.CanPublish {
+			// The update may have been accepted for a waiting guest, whose admission has committed since.
+			withheld = protocol.GetAllSources()
+		}
+		r.setSources(update.Publishing, withheld)
 	}
 	return r
 }

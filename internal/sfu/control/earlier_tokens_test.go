@@ -40,7 +40,7 @@ func TestResumeAfterARestoreNeedsTheOperatorsConsent(t *testing.T) {
 			restartWithStore(c, saveBackup(t, c))
 			c.Loop.RunFor(time.Second)
 			newcomer := c.NewClient(room).Start()
-			c.Loop.RunFor(15 * time.Second)
+			c.Loop.RunFor(8 * time.Second)
 			if member.IsAttached() || member.GetMediaNode() != nil || member.Errors[len(member.Errors)-1].Code != protocol.ErrorTokenExpired {
 				t.Fatalf("the backup's member has the errors %v, expected token-expired and neither signalling nor media", member.Errors)
 			}
@@ -50,6 +50,7 @@ func TestResumeAfterARestoreNeedsTheOperatorsConsent(t *testing.T) {
 				c.AcceptEarlierTokens()
 				c.WaitUntil(2*time.Second, "the backup's member resumes", member.IsConfirmed)
 			} else {
+				c.WaitUntil(10*time.Second, "the refusal is final", func() bool { return member.Errors[len(member.Errors)-1].RetryAfterMillis == 0 })
 				c.WaitUntil(20*time.Second, "the backup's member times out", func() bool { return member.HasLeft })
 			}
 		})

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/gateway"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -312,6 +313,18 @@ func TestPartitionBetweenRegionsTimesNobodyOutForTenMinutes(t *testing.T) {
 		t.Fatalf("listed after 10 minutes: the remote member %t, the local one %t, expected both", isListed(remote), isListed(local))
 	}
 	c.WaitUntil(time.Minute, "both members time out", func() bool { return !isListed(remote) && !isListed(local) })
+}
+
+func TestMemberOfARoomInAnotherRegionTimesOutDuringAPartition(t *testing.T) {
+	expectedfailure.Mark(t, "any silent region suspends every timeout, since a standby there may have taken the room over")
+	c := newRegionalCluster(t, 2, 0)
+	clients := joinFromRegions(c, "room", "us", "us")
+	c.Loop.RunFor(3 * time.Second)
+	for _, process := range c.ListRegionProcesses("in") {
+		process.SetIsolation(true, true)
+	}
+	clients[1].IsOffline = true
+	c.WaitUntil(time.Minute, "the member times out", func() bool { return len(c.ReadRoster("room").Members) == 1 })
 }
 
 func TestRetireTakesARegion(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -195,4 +196,19 @@ func TestFaultsChangeNoViewOfAnAudience(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestClientThatIgnoresRangesLearnsOfABriefMember(t *testing.T) {
+	expectedfailure.Mark(t, "such a client gets at most one snapshot a second in place of the changes")
+	m := startMeeting(t, 0, 1)
+	earlier := m.guests[0]
+	earlier.IgnoresRanges = true
+	m.startClient(setAudienceToken)
+	brief := m.startClient(nil)
+	m.startClient(setAudienceToken)
+	m.leaveRoom(brief)
+	m.Loop.RunFor(3 * time.Second)
+	checkEqual(t, "whether it has the leave", true, slices.ContainsFunc(earlier.Changes, func(change protocol.RosterChange) bool {
+		return change.Member.ID == brief.MemberID && change.Reason == protocol.LeaveRequested
+	}))
 }

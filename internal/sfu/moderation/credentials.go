@@ -116,3 +116,10 @@ func (r *JoinRequest) mayReplace(staged *roster.State, record, previous *roster.
 		return present.IsWaiting && previous != nil
 	}
 }
+
+// HoldsAdmission reports whether the former member of leave could return where a newcomer would wait or be refused.
+func HoldsAdmission(writer *roster.Writer, leave *roster.Change, now eventloop.WallTime) bool {
+	meeting := writer.Staged.GetMeeting()
+	former := findMembership(writer, leave.Record.ID, func() *roster.Change { return leave }, now)
+	return former.endVersion > meeting.StartVersion && (meeting.IsLocked || meeting.HasWaitingRoom || former.record.IsAdmitted())
+}

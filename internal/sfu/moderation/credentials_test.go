@@ -259,8 +259,33 @@ func TestLaterActionOnAFormerIssuerLetsItsGuestReload(t *testing.T) {
 			actions[0].Identity, actions[1].Identity = issuer.Claims.Identity, issuer.Claims.Identity
 			m.runHostCommands(actions[0])
 			m.leaveRoom(guest)
-			m.runHostCommands(actions[1])
+			if name == "removal" {
+				m.removeByAPI(issuer)
+			} else {
+				m.runHostCommands(actions[1])
+			}
 			checkEqual(t, "the guest's return", "admitted", describeJoin(m.joinWithToken(guest.Join.Token, guest.ResumeToken)))
 		})
+	}
+}
+
+func TestHostsRemovalThatFindsNoMemberRevokesNothing(t *testing.T) {
+	t.Parallel()
+	m := startMeeting(t, 0, 1)
+	m.leaveRoom(m.guests[0])
+	m.checkCommand(m.host, command{Action: protocol.ActionRemove, Identity: m.guests[0].Claims.Identity}, protocol.ErrorNotFound)
+	checkEqual(t, "the join with its token", "admitted", describeJoin(m.joinWithToken(m.guests[0].Join.Token, "")))
+}
+
+func TestUpdateThatCrossesAnAdmissionTurnsNoSourceOnWithoutTheRight(t *testing.T) {
+	t.Parallel()
+	for delay := time.Duration(0); delay < 10*time.Millisecond; delay += 500 * time.Microsecond {
+		m := startMeeting(t, 0, 0)
+		guest := m.startClient(func(c *client) { c.Claims.MustWait, c.Claims.Rights.CanPublish = true, false })
+		m.host.SendCommand(command{Action: protocol.ActionAdmit, Identity: guest.Claims.Identity})
+		m.Loop.RunFor(delay)
+		guest.PublishWithVersions(microphone, &protocol.SourceVersions{})
+		m.Loop.RunFor(time.Second)
+		checkEqual(t, fmt.Sprint("the sources with the delay ", delay), protocol.Publishing{}, m.readMember(guest).Publishing)
 	}
 }

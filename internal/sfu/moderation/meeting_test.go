@@ -139,7 +139,10 @@ func TestHostCannotRemoveAMemberOfAnEarlierMeeting(t *testing.T) {
 	t.Parallel()
 	m := startMeeting(t, 0, 1)
 	m.endByAPI(false)
-	m.checkCommand(m.joinWithNewToken(m.host), command{Action: protocol.ActionRemove, Identity: m.guests[0].Claims.Identity}, protocol.ErrorNotFound)
+	m.host = m.joinWithNewToken(m.host)
+	m.runHostCommands(command{Action: protocol.ActionLock})
+	m.checkCommand(m.host, command{Action: protocol.ActionRemove, Identity: m.guests[0].Claims.Identity}, protocol.ErrorNotFound)
+	m.runHostCommands(command{Action: protocol.ActionUnlock})
 	checkEqual(t, "the join with its token", "admitted", describeJoin(m.joinWithToken(m.guests[0].Join.Token, "")))
 }
 

@@ -28,6 +28,8 @@ type modelPerson struct {
 	isKnown                               bool
 	isHost, lacksPublish                  bool
 	hasOwnBlock, isExemptFromMeetingBlock bool
+	// hasWaited means that its wait has not ended, or has ended by a host's admission.
+	hasWaited bool
 	// hasUnmuteInFlight means that its client has asked for the source, and no mute has followed.
 	hasUnmuteInFlight bool
 }
@@ -59,12 +61,16 @@ func (m *modelMeeting) maySend(p *modelPerson) bool {
 	return !p.isWaiting && !p.lacksPublish && !m.isBlocked(p)
 }
 
+func (m *modelMeeting) holdsAdmission(p *modelPerson) bool {
+	return p.isKnown && (m.isLocked || m.hasWaitingRoom || p.hasWaited && !p.isWaiting)
+}
+
 func (p *modelPerson) muteSource() { p.isOn, p.hasUnmuteInFlight = false, false }
 
 // applyJoin reports whether a join with the source on is accepted.
 func (m *modelMeeting) applyJoin(identity string) (isAccepted bool) {
 	p := m.getPerson(identity)
-	mustWait := identity == waitingIdentity || m.hasWaitingRoom
+	mustWait, wasAdmitted := identity == waitingIdentity || m.hasWaitingRoom, p.hasWaited && !p.isWaiting
 	switch {
 	case p.isHost:
 		p.isWaiting = false
@@ -75,6 +81,7 @@ func (m *modelMeeting) applyJoin(identity string) (isAccepted bool) {
 	default:
 		p.isWaiting = mustWait
 	}
+	p.hasWaited = wasAdmitted || p.isWaiting
 	p.isPresent, p.isKnown, p.isOn, p.hasUnmuteInFlight = true, true, m.maySend(p), false
 	return true
 }
@@ -89,6 +96,8 @@ func (m *modelMeeting) applyCommand(sender string, sent command) protocol.ErrorC
 		return protocol.ErrorBadRequest
 	case sent.Action == protocol.ActionEnd:
 		*m = modelMeeting{}
+	case sent.Action == protocol.ActionRemove && sender != "" && !target.isPresent && !m.holdsAdmission(target):
+		return protocol.ErrorNotFound
 	case sent.Action == protocol.ActionRemove:
 		// A removal ends promotions, and neither demotions nor blocks.
 		*target = modelPerson{

@@ -163,8 +163,7 @@ func (r *Room) removeIdentity(request *wire.AdminRequest, reply func(wire.AdminR
 	staged, wasPresent := r.writer.Staged, r.wasTargetPresent(request)
 	// A former member's tokens are revoked too. A further delivery of request has the same WallTime, and so adds none.
 	record, leave := r.findTarget(request)
-	if request.Command.SenderID != 0 && leave != nil && leave.Version <= staged.GetMeeting().StartVersion {
-		// A host learns nothing of an earlier meeting.
+	if request.Command.SenderID != 0 && !wasPresent && leave != nil && !moderation.HoldsAdmission(r.writer, leave, r.loop.GetWallTime()) {
 		record = nil
 	}
 	if record != nil {

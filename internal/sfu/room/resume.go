@@ -20,6 +20,9 @@ const (
 	// For claimReusePeriod, the commit of a claim also serves the connections that an earlier
 	// owner has confirmed. Otherwise each takeover would cost the store a second transaction.
 	claimReusePeriod = time.Second
+	// For restoreRetryPeriod after the claim, the members of a restored backup may retry, in case an operator accepts
+	// their tokens. A longer one shows them an outdated roster for longer.
+	restoreRetryPeriod = 15 * time.Second
 	// maxResumesPerCommit fit in one transaction beside a few changes, and bound the work that follows it.
 	maxResumesPerCommit = 100
 	// maxResumesPerClaim bounds that work after a claim.
@@ -74,7 +77,11 @@ func (m *Member) checkGeneration(request *wire.Attach) *protocol.Error {
 	if m.needsNewToken && request.Member.ID == 0 {
 		return current.CheckToken(request.Member.Token)
 	}
-	return current.CheckResume(m.state.Record.Token)
+	refusal := current.CheckResume(m.state.Record.Token)
+	if refusal != nil && m.room.loop.Now().Sub(m.room.resumes.claimTime) < restoreRetryPeriod {
+		refusal.RetryAfterMillis = time.Second.Milliseconds()
+	}
+	return refusal
 }
 
 // checkAttempt returns the refusal of a request whose attempt or resume token is superseded, or nil.
