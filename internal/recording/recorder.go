@@ -51,6 +51,8 @@ type recorder struct {
 	overflow chan struct{}
 	// inputTime is the arrival of the latest handled input, on the session's clock.
 	inputTime time.Duration
+	// isStopped means that the recorder's leave has ended the recording, so that no recorder continues it.
+	isStopped bool
 }
 
 // startRecorder joins the room of request. After an error it leaves no file.
@@ -131,6 +133,7 @@ func (r *recorder) waitForStart() (pending []input) {
 
 // explainEnd returns the results of writeInputs for a Room that has ended.
 func (r *recorder) explainEnd(event client.Closed) (endReason string, err error) {
+	r.isStopped = event.Error != nil && (event.Error.LeaveReason == protocol.LeaveRemoved || event.Error.LeaveReason == protocol.LeaveRoomEnded)
 	switch {
 	case event.Error == nil || endReasons[event.Error.LeaveReason] == "":
 		return "", fmt.Errorf("the recorder has lost the room: %w", r.room.GetError())

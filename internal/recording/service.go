@@ -1,17 +1,14 @@
 package recording
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
-	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/ops/admin"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -83,23 +80,33 @@ func isCredentialError(err error) bool {
 	return refusal != nil && (refusal.Code == protocol.ErrorInvalidToken || refusal.Code == protocol.ErrorTokenExpired)
 }
 
-// recordRequest makes one recording. hasJoined is false if it has not begun.
-func (c Config) recordRequest(ctx context.Context, request protocol.RecordingRequest) (hasJoined bool, err error) {
+// recordingPart is the outcome of one join, which writes one directory.
+type recordingPart struct {
+	// version is protocol.RoomState.RecordingVersion.
+	version uint64
+	// isLast means that the recording has ended with this part.
+	isLast bool
+}
+
+// recordRequest writes one directory. It returns nil if it has not joined.
+func (c Config) recordRequest(ctx context.Context, request protocol.RecordingRequest) (*recordingPart, error) {
 	r, err := startRecorder(ctx, c, request)
 	if refusal, _ := errors.AsType[*protocol.Error](err); refusal != nil && refusal.Code == protocol.ErrorForbidden {
 		// Another recorder was faster, or the start has ended.
-		return false, nil
+		return nil, nil
 	}
 	if err != nil {
-		return false, fmt.Errorf("start to record room %q: %w", request.Room, err)
+		return nil, fmt.Errorf("start to record room %q: %w", request.Room, err)
 	}
 	path := r.session.directory.path
 	c.Logger.Info("recording started", "room", request.Room, "directory", path)
-	if err := r.run(ctx); err != nil {
-		return true, fmt.Errorf("the recording of room %q in %s has ended early: %w", request.Room, path, err)
+	err = r.run(ctx)
+	part := &recordingPart{version: r.session.manifest.RecordingVersion, isLast: r.isStopped}
+	if err != nil {
+		return part, fmt.Errorf("the recording of room %q in %s has ended early: %w", request.Room, path, err)
 	}
 	c.Logger.Info("recording complete", "room", request.Room, "directory", path, "reason", r.session.manifest.EndReason)
-	return true, nil
+	return part, nil
 }
 
 func (c Config) check() error {
@@ -176,58 +183,4 @@ func (c Config) serveRequest(ctx context.Context, request protocol.RecordingRequ
 		return recordingEnd{request.Room, failureDelay}
 	}
 	return recordingEnd{room: request.Room}
-}
-
-// RecordRoom starts a recording of room, and returns when this recorder's part has ended. The end of ctx stops the recording.
-func RecordRoom(ctx context.Context, config Config, room string) error {
-	if err := config.check(); err != nil {
-		return err
-	}
-	pollContext, stopPolling := context.WithCancel(ctx)
-	defer stopPolling()
-	results, started := config.pollGateways(pollContext, pollInterval/5), make(chan error, 1)
-	for isStarting, failingURLs := false, map[string]bool{}; ; {
-		var result pollResult
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case err := <-started:
-			return fmt.Errorf("start to record room %q: %w", room, cmp.Or(err, errors.New("another recorder records it")))
-		case result = <-results:
-		}
-		// Once it has been sent, the start's own result reports a lasting failure.
-		if result.err != nil && !isStarting {
-			if failingURLs[result.url] = true; !slices.ContainsFunc(config.URLs, func(url string) bool { return !failingURLs[url] }) {
-				return result.err
-			}
-		} else if !isStarting {
-			isStarting = true
-			go func() {
-				started <- config.callAPI(ctx, result.url, &wire.Enforcement{}, string(protocol.ActionStartRecording), room)
-			}()
-		}
-		if index := slices.IndexFunc(result.requests, func(request protocol.RecordingRequest) bool { return request.Room == room }); index >= 0 {
-			if hasJoined, err := config.recordUntilStop(ctx, result.requests[index]); hasJoined || err != nil {
-				return err
-			}
-		}
-	}
-}
-
-// recordUntilStop is recordRequest, except that the end of ctx first stops the recording, which another recorder would continue.
-func (c Config) recordUntilStop(ctx context.Context, request protocol.RecordingRequest) (hasJoined bool, err error) {
-	recordingContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	defer cancel()
-	defer context.AfterFunc(ctx, func() {
-		defer cancel()
-		for _, url := range c.URLs {
-			stopContext, cancelStop := context.WithTimeout(recordingContext, pollTimeout)
-			err := c.callAPI(stopContext, url, &wire.Enforcement{}, string(protocol.ActionStopRecording), request.Room)
-			if cancelStop(); err == nil || recordingContext.Err() != nil {
-				return
-			}
-			c.Logger.Warn("the recording may still be on", "room", request.Room, "error", err)
-		}
-	})()
-	return c.recordRequest(recordingContext, request)
 }
