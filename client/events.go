@@ -28,7 +28,7 @@ type (
 	// Fields: Members []protocol.Member, RosterVersion uint64.
 	RosterReplaced = sdk.RosterReplaced
 	// RoomStateChanged carries the lock, the waiting room's switch, the blocked sources, the room's attributes, and
-	// whether a recording is on. That recording is interrupted while Room.IsRecording is false.
+	// whether a recording is on. That recording is interrupted while Room.IsRecording is false or State.IsRecorderStalled.
 	// Fields: State protocol.RoomState.
 	RoomStateChanged = sdk.RoomStateChanged
 	// RecordingChanged reports that the room's recorder has joined or left. It also follows Joined in a recorded room.

@@ -33,7 +33,8 @@ Reports flow only while a room has a recorder, through the relay's trees and as 
 
 ## What stays unproven
 
-A proof takes up to 1 s, and the roster dates a source's start before its session connects. Listing those edges would give every recording gaps. So an unproven time under 1 s is omitted at the end of a manifest and at the start of an audio track.
+A proof takes up to 1 s, and the roster dates a source's start before its session connects. Listing those edges would give every recording gaps. So an unproven time under 1 s at the end of a manifest or the start of an audio track is in the track's separate list `unproven`.
+The first version omitted it, which could hide 1 s of lost speech. Ending `durationMs` at the last proof was rejected, since `compose` would cut the last word. A recorder cannot wait for the proof, because a stop ends its media session.
 
 ## Wrong guesses
 

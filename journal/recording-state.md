@@ -31,6 +31,14 @@ Either of the last two counts. After 2 s without both, another recorder may join
 
 The successor lists the time since its predecessor as a gap. The first version dated that from the last sign, and the random-fault test found up to 1.2 s unlisted: a sign of media lags the failure by 0.7 s, and by more from another section. It now uses the last answer, or the predecessor's manifest if that is in the same output directory.
 
+That time was at first only in the owner's memory, so the next owner [understated the gap](bugs/gap-between-recorders-is-understated.md). The time of the recorder's stored leave is no bound, since after a power loss a later owner stages it.
+The recording's start is one, but would list hours of good files as a gap. So the header has the latest sign, which is written every 5 s.
+
+## A recorder without media
+
+Removing its entry would tell nobody: it has signalling, so it joins again within 250 ms, and each cycle makes a directory. Its entry must also be there at the moment its media returns.
+So the entry stays, and after 2 s without media the owner stores `RoomState.IsRecorderStalled`, until any recorder has media again.
+
 ## The notice
 
 A client acknowledges each `joined`, also that of an earlier SDK. So at a recorder's join the owner sends a confirming `joined` to each member who may publish, and tells the recorder who has not acknowledged it. A member that joins later has the entry in its first roster.
@@ -39,6 +47,7 @@ Storing the acknowledgement in the roster was rejected: it costs a change for ea
 ## Cost
 
 - A recorder that is cut off entirely for 4 to 30 s now continues in a new directory, where it used to continue its files.
+- One write of the header every 5 s in a recorded room, and two roster changes for each outage of a recorder's media.
 - SIGTERM of a recorder no longer ends its recordings.
 - One message to each member who may publish at each recorder's join, and one to the recorder each second.
 - The recording's time 0 waits up to 500 ms for the media session and the notices, so that a start without a fault has no gap in its sound.

@@ -26,8 +26,6 @@ type RecorderStatus struct {
 	RosterVersion uint64 `json:"rosterVersion"`
 	// Unnotified lists the members that have joined before the recorder, and have not acknowledged a recorder's entry.
 	Unnotified []MemberID `json:"unnotified,omitempty"`
-	// PredecessorAgeMillis is the time since the last sign of life of the recording's previous recorder, or 0 if there was none.
+	// PredecessorAgeMillis is at least the time since the failure or leave of the recording's previous recorder, or 0 if there was none.
 	PredecessorAgeMillis int64 `json:"predecessorAgeMs,omitempty"`
-	// IsPredecessorOlder means that the room's owner has never heard that recorder, so that its age may be higher.
-	IsPredecessorOlder bool `json:"predecessorOlder,omitempty"`
 }

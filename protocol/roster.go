@@ -96,6 +96,8 @@ type RoomState struct {
 	// RecordingVersion is the roster version at which the recording was started, or 0 if none is on. While the roster
 	// has no recorder, that recording is interrupted.
 	RecordingVersion uint64 `json:"recordingVersion,omitempty"`
+	// IsRecorderStalled means that media does not reach the recorder. The recording is then interrupted too.
+	IsRecorderStalled bool `json:"recorderStalled,omitempty"`
 }
 
 // ChangeKind is the type of a RosterChange.

@@ -8,7 +8,7 @@ import (
 )
 
 // One rule makes the gaps of a track: each moment is in its file, or its sender's node has proven that there was nothing
-// to record, or it is a gap. The roster and the node's pauses only name a gap's reason. See journal/recording-gaps.md.
+// to record, or it is listed. The roster and the node's pauses only name a gap's reason. See journal/recording-gaps.md.
 
 const (
 	// proofTolerance is how far the times of a node's reports may differ from those of the frames.
@@ -60,25 +60,38 @@ func (c *coverage) splitByReason(unproven period) (parts []reasonChange) {
 	return parts
 }
 
-// listGaps returns those until now, in ascending order. getReason names a period in which media was expected.
-func (c *coverage) listGaps(now time.Duration, isVideo bool, getReason func(period) GapReason) []Gap {
+// findNextAbsence returns the first of parts in which the source is off or has left, or nil.
+func findNextAbsence(parts []reasonChange) *reasonChange {
+	if index := slices.IndexFunc(parts, func(part reasonChange) bool { return isSourceAbsent(part.reason) }); index >= 0 {
+		return &parts[index]
+	}
+	return nil
+}
+
+// listGaps returns those until now in ascending order, and the periods of Track.Unproven. getReason names a period in
+// which media was expected.
+func (c *coverage) listGaps(now time.Duration, isVideo bool, getReason func(period) GapReason) (_ []Gap, edges []Period) {
 	gaps, startTime := []Gap{}, c.reasons[0].time
 	for _, unproven := range (periodSet{{startTime, now}}).subtract(c.written).subtract(c.quiet.subtract(c.lost)) {
 		parts := append(c.splitByReason(unproven), reasonChange{time: unproven.end})
 		// onTime is when the source has come on within the period, or is -1.
 		onTime := time.Duration(-1)
 		for index, part := range parts[:len(parts)-1] {
-			next := parts[index+1]
+			next, absence := parts[index+1], findNextAbsence(parts[index+1:])
 			switch isShort := next.time-part.time < maxProofDelay; {
 			case part.reason == GapOff:
 				onTime = next.time
 			case onTime >= 0 && unproven.end-onTime < maxProofDelay && part.reason != GapLeft && part.reason != GapNoNotice:
 				part.reason = GapOff
+			case (part.reason == "" || part.reason == gapSenderPause) && absence != nil && absence.time-part.time < maxProofDelay:
+				// The node notices the end of a source before the roster shows it.
+				part.reason = absence.reason
 			case part.reason != "":
-			case isShort && isSourceAbsent(next.reason):
-				part.reason = next.reason
 			case isShort && len(parts) == 2 && (next.time == now || part.time == startTime && !isVideo):
 				// The proof is still on its way, or the member's session was still connecting.
+				if edge := (Period{part.time.Milliseconds(), next.time.Milliseconds()}); edge.EndMillis > edge.StartMillis {
+					edges = append(edges, edge)
+				}
 				continue
 			default:
 				part.reason = getReason(period{part.time, next.time})
@@ -86,7 +99,7 @@ func (c *coverage) listGaps(now time.Duration, isVideo bool, getReason func(peri
 			gaps = addGap(gaps, part.time, next.time, part.reason)
 		}
 	}
-	return gaps
+	return gaps, edges
 }
 
 // maxGapDistance is the longest time between two gaps with one reason that are listed as one. It bounds their number.

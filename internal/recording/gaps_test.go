@@ -3,6 +3,7 @@ package recording
 import (
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -125,6 +126,35 @@ func TestOneMissingPictureIsAGap(t *testing.T) {
 	checkGaps(t, f.finishRecording().Tracks[0].Gaps, Gap{1981, 2020, GapNoMedia})
 }
 
+func TestShortUnprovenEdgesAreListed(t *testing.T) {
+	f := startFixture(t, speaker)
+	f.runFor(800*time.Millisecond, nil)
+	f.runFor(time.Second, f.sendSpeech)
+	f.runFor(900*time.Millisecond, nil)
+	track := f.finishRecording().Tracks[0]
+	checkGaps(t, track.Gaps)
+	if expected := []Period{{1000, 1800}, {2800, 3700}}; !slices.Equal(track.Unproven, expected) {
+		t.Errorf("the unproven periods are %v, expected %v", track.Unproven, expected)
+	}
+}
+
+func TestSenderPauseBeforeTheEndOfASourceIsNoFailure(t *testing.T) {
+	for delay, expected := range map[time.Duration][]Gap{
+		500 * time.Millisecond: {{1981, 3520, GapOff}},
+		2 * time.Second:        {{1981, 4000, GapNoMedia}, {4000, 5020, GapOff}},
+	} {
+		f := startFixture(t, protocol.Member{ID: 1, Identity: "ada", Publishing: protocol.Publishing{Camera: true}})
+		f.runFor(time.Second, func() { f.addInput(newVideo(f.now, 180)) })
+		f.runFor(delay, nil)
+		f.pauses[protocol.Track{MemberID: 1, Source: protocol.SourceCamera}] = protocol.PauseSender
+		f.updateReasons(f.now, f.members[1])
+		f.runFor(frameInterval, nil)
+		f.changeMember(protocol.ChangeUpdate, protocol.Member{ID: 1, Identity: "ada"})
+		f.runFor(time.Second, nil)
+		checkGaps(t, f.finishRecording().Tracks[0].Gaps, expected...)
+	}
+}
+
 func TestMediaIsAGapUntilTheNoticeHasArrived(t *testing.T) {
 	f := startFixture(t)
 	later := protocol.Member{ID: 9, Identity: "bob", Publishing: protocol.Publishing{Camera: true}}
@@ -166,7 +196,7 @@ func TestComfortNoiseIsNotWrittenBetweenSilentFrames(t *testing.T) {
 }
 
 func TestSuccessorListsTheTimeWithoutARecorder(t *testing.T) {
-	for isOlder, expectedMillis := range map[bool]int64{false: -3500, true: -61_000} {
+	for ageMillis, expectedMillis := range map[int64]int64{3000: -3500, 65_000: -61_000} {
 		f := startFixture(t, speaker)
 		f.addInput(client.RoomStateChanged{State: protocol.RoomState{RecordingVersion: 7}})
 		// Its predecessor has ended a minute ago, with the whole cluster.
@@ -177,7 +207,7 @@ func TestSuccessorListsTheTimeWithoutARecorder(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		f.addInput(sdk.RecorderStatusReceived{Status: protocol.RecorderStatus{PredecessorAgeMillis: 3000, IsPredecessorOlder: isOlder}})
+		f.addInput(sdk.RecorderStatusReceived{Status: protocol.RecorderStatus{PredecessorAgeMillis: ageMillis}})
 		checkGaps(t, f.finishRecording().Gaps, Gap{expectedMillis, 0, GapInterruption})
 	}
 }

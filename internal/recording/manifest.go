@@ -48,6 +48,8 @@ const (
 	GapLeft GapReason = "left"
 	// GapNoSlot means that protocol.MaxVideoSlots other videos were recorded.
 	GapNoSlot = GapReason(protocol.PauseNoSlot)
+	// gapSenderPause means that the recorder's node gets no pictures of the source.
+	gapSenderPause = GapReason(protocol.PauseSender)
 	// GapNoMedia means that a video was on, and that no frame arrived.
 	GapNoMedia GapReason = "no-media"
 	// GapLost means that audio packets may not have arrived, or that frames could not be stored.
@@ -91,6 +93,15 @@ type Track struct {
 	StartMillis    int64  `json:"startMs"`
 	DurationMillis int64  `json:"durationMs"`
 	Gaps           []Gap  `json:"gaps"`
+	// Unproven has the periods under maxProofDelay at a sound's start and at the Manifest's end that are not in File.
+	// No proof of silence can cover them, so they also occur without a fault.
+	Unproven []Period `json:"unproven,omitempty"`
+}
+
+// Period is a time span of a recording.
+type Period struct {
+	StartMillis int64 `json:"startMs"`
+	EndMillis   int64 `json:"endMs"`
 }
 
 // Gap is a period in which something was not recorded.

@@ -14,20 +14,18 @@ const (
 	maxSearchedDirectories = 200
 )
 
-// notePredecessor lists the time in which the recording had no recorder. heardTime is the last sign of life of the
-// previous one. Unless isKnown, that may have been earlier, and only a manifest in the same output directory can tell.
-func (s *session) notePredecessor(heardTime time.Duration, isKnown bool) {
+// notePredecessor lists the time in which the recording had no recorder. The previous one has lived at least until
+// aliveTime, and its manifest can show a later time if it is in the same output directory.
+func (s *session) notePredecessor(aliveTime time.Duration) {
 	periods := s.coverage.periods[GapInterruption]
 	if len(*periods) > 0 && (*periods)[0].start < 0 {
 		return
 	}
-	startTime := heardTime - maxCrashLoss
+	startTime := aliveTime - maxCrashLoss
 	if previous := s.findPredecessor(); previous != nil {
 		// Its own gaps are complete until then.
 		endTime := previous.StartTime.Sub(s.manifest.StartTime) + time.Duration(previous.DurationMillis)*time.Millisecond - maxProofDelay
-		if endTime > startTime || !isKnown {
-			startTime = endTime
-		}
+		startTime = max(startTime, endTime)
 	}
 	periods.addPeriod(startTime, 0)
 }

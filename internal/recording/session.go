@@ -75,7 +75,7 @@ func (s *session) handleInput(now time.Duration, input any) error {
 	case sdk.RecorderStatusReceived:
 		s.handleNotices(now, input.Status.Unnotified)
 		if age := time.Duration(input.Status.PredecessorAgeMillis) * time.Millisecond; age > 0 && now > 0 {
-			s.notePredecessor(now-age, !input.Status.IsPredecessorOlder)
+			s.notePredecessor(now - age)
 		}
 	case client.RoomStateChanged:
 		s.manifest.RecordingVersion = cmp.Or(s.manifest.RecordingVersion, input.State.RecordingVersion)

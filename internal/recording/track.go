@@ -83,7 +83,7 @@ func (t *track) finish() error {
 // describe returns the Track as of now.
 func (t *track) describe(now time.Duration, room *roomCoverage) *Track {
 	described := t.Track
-	described.Gaps = t.listGaps(now, t.Source.IsVideo(), func(unproven period) GapReason {
+	described.Gaps, described.Unproven = t.listGaps(now, t.Source.IsVideo(), func(unproven period) GapReason {
 		switch {
 		case t.Source.IsVideo():
 			return GapNoMedia

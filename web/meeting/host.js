@@ -54,11 +54,14 @@ export class HostControls {
     const render = () => this.#renderRoomControls();
     room.on('localParticipantUpdated', render).on('roomStateChanged', render).on('recordingChanged', render);
     // The result of an earlier start is no longer true.
-    room.on('recordingChanged', (isRecording) => {
-      if (room.isRecordingInterrupted) setText('#host-status', INTERRUPTED_MESSAGE);
-      else correctStatus(INTERRUPTED_MESSAGE, isRecording ? CONTINUED_MESSAGE : '');
-      if (!isRecording) correctStatus(CONTINUED_MESSAGE, '');
-    });
+    let wasInterrupted = room.isRecordingInterrupted;
+    const renderRecordingStatus = () => {
+      if (room.isRecordingInterrupted && !wasInterrupted) setText('#host-status', INTERRUPTED_MESSAGE);
+      wasInterrupted = room.isRecordingInterrupted;
+      if (!wasInterrupted) correctStatus(INTERRUPTED_MESSAGE, room.isRecording ? CONTINUED_MESSAGE : '');
+      if (!room.isRecording) correctStatus(CONTINUED_MESSAGE, '');
+    };
+    room.on('recordingChanged', renderRecordingStatus).on('roomStateChanged', renderRecordingStatus);
     render();
     bindWaitingList(room, (request, successMessage) => this.#reportResult(request, successMessage));
     bindAudienceList(room, (request, successMessage) => this.#reportResult(request, successMessage));

@@ -14,7 +14,7 @@
  * @property {Source[]} pendingSources The local sources whose change the other members do not see yet.
  */
 /** @typedef {{text: string, topic: string, reliable: boolean, participant: RemoteParticipant | undefined}} DataMessage */
-/** @typedef {{isLocked: boolean, hasWaitingRoom: boolean, isRecordingStarted: boolean, blockedSources: Source[], attributes: Attributes}} RoomState */
+/** @typedef {{isLocked: boolean, hasWaitingRoom: boolean, isRecordingStarted: boolean, isRecorderStalled: boolean, blockedSources: Source[], attributes: Attributes}} RoomState */
 /** @typedef {{count: number, raisedHandCount: number}} Audience */
 /** @typedef {{kind: string, count: number, participants: Participant[]}} Reaction A large room names no participants. */
 

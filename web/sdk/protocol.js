@@ -59,7 +59,7 @@ export const BEACON_STREAM_ID = 'beacon';
  * @typedef {{id: number, identity: string, name?: string, publishing: Publishing, host?: boolean, missingRights?: Rights,
  *   waiting?: boolean, audience?: boolean, blockedSources?: Publishing, handVersion?: number, attributes?: Attributes}} Member
  */
-/** @typedef {{locked?: boolean, waitingRoom?: boolean, blockedSources?: Publishing, attributes?: Attributes, recordingVersion?: number}} StoredRoomState */
+/** @typedef {{locked?: boolean, waitingRoom?: boolean, blockedSources?: Publishing, attributes?: Attributes, recordingVersion?: number, recorderStalled?: boolean}} StoredRoomState */
 /** @typedef {'requested' | 'timeout' | 'replaced' | 'removed' | 'room-ended' | 'roster-lost' | 'audience'} LeaveReason */
 /** @typedef {{version: number, kind: 'join' | 'update' | 'leave', member: Member, reason?: LeaveReason, commandSequence?: number, room?: StoredRoomState}} RosterChange */
 /** @typedef {'downlink' | 'sender' | 'no-slot' | 'codec' | 'overload'} PauseReason */

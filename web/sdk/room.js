@@ -51,6 +51,7 @@ function decodeRoomState({
   blockedSources,
   attributes = {},
   recordingVersion,
+  recorderStalled = false,
 } = {}) {
   return {
     isLocked: locked,
@@ -58,6 +59,7 @@ function decodeRoomState({
     blockedSources: listSources(blockedSources),
     attributes,
     isRecordingStarted: Boolean(recordingVersion),
+    isRecorderStalled: recorderStalled,
   };
 }
 
@@ -159,9 +161,9 @@ export class Room extends RoomCommands {
     return this.#members.recorderId !== 0;
   }
 
-  /** Whether a recording has been started, and no recorder is in the room. The next one that runs continues it. */
+  /** Whether a recording has been started, and no recorder is in the room or media does not reach it. */
   get isRecordingInterrupted() {
-    return this.roomState.isRecordingStarted && !this.isRecording;
+    return this.roomState.isRecordingStarted && (!this.isRecording || this.roomState.isRecorderStalled);
   }
 
   /**

@@ -77,6 +77,8 @@ type Header struct {
 	Mutes RoomMutes `json:"mutes,omitzero"`
 	// EndVersion is the Version at the latest end by a host or the server API, or 0. The room was empty at that version.
 	EndVersion uint64 `json:"end,omitzero"`
+	// RecorderTimes applies while the Meeting has a RecordingVersion.
+	RecorderTimes RecorderTimes `json:"recorderTimes,omitzero"`
 	// TrimmedVersion is the Version at the latest TrimRoom.
 	TrimmedVersion uint64 `json:"trimmed,omitzero"`
 	// IsIncomplete means that Restore has written only a part of the roster.

@@ -90,7 +90,7 @@ func WriteRoster(output io.Writer, roster Roster) error {
 	room := roster.RoomState
 	hasRecorder := slices.ContainsFunc(roster.Members, protocol.Member.IsRecorder)
 	if state := listSetNames(map[string]bool{
-		"recording": hasRecorder, "recording-interrupted": room.RecordingVersion != 0 && !hasRecorder,
+		"recording": hasRecorder, "recording-interrupted": room.RecordingVersion != 0 && !hasRecorder || room.IsRecorderStalled,
 		"locked": room.IsLocked, "waiting-room": room.HasWaitingRoom, "microphone-blocked": room.BlockedSources.Microphone,
 		"camera-blocked": room.BlockedSources.Camera, "screen-blocked": room.BlockedSources.Screen,
 	}); err == nil && state != "" {

@@ -46,7 +46,7 @@ func TestRecorderThatFailsWithItsGatewayIsReplaced(t *testing.T) {
 		successor := m.waitForRecorder(recorders, 2, takeoverDeadline)
 		m.Loop.RunFor(time.Second)
 		checkEqual(t, "the recording's version", version, successor.RoomState.RecordingVersion)
-		if status := successor.RecorderStatus; status.PredecessorAgeMillis < 2000 || status.IsPredecessorOlder || version == 0 {
+		if status := successor.RecorderStatus; status.PredecessorAgeMillis < 2000 || status.PredecessorAgeMillis > 8000 || version == 0 {
 			t.Errorf("the status of recording %d is %+v, expected the time since the failure", version, status)
 		}
 	})

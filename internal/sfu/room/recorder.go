@@ -7,6 +7,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/sfu/moderation"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -19,6 +20,13 @@ const (
 	recorderMediaTimeout = 3500 * time.Millisecond
 	// maxMediaSignAge is how long a failed recorder in a further section can still seem to acknowledge its media.
 	maxMediaSignAge = 2500 * time.Millisecond
+	// After recorderStallTimeout without media, the members are told that the recording is interrupted.
+	recorderStallTimeout = 2 * time.Second
+	// aliveWriteInterval is how often roster.RecorderTimes.AliveTime is stored. After a change of the owner, the gap
+	// between two recorders can be listed as that much longer.
+	aliveWriteInterval = 5 * time.Second
+	// maxFirstManifestDelay after its join, a recorder has stored the gap since its predecessor.
+	maxFirstManifestDelay = 2 * time.Second
 	// noticeBatchDelay lets the acknowledgements of many members share one protocol.RecorderStatus.
 	noticeBatchDelay = 10 * time.Millisecond
 )
@@ -31,9 +39,7 @@ type recorderState struct {
 	// mediaTime is the same for the signs of its media alone.
 	mediaTime eventloop.RunningTime
 	// aliveTime is until when it has certainly lived, or 0. A sign of its media is up to maxMediaSignAge old.
-	aliveTime eventloop.RunningTime
-	// predecessor is the state as of that recorder's join, if it continues a recording.
-	predecessor                       *recorderState
+	aliveTime                         eventloop.WallTime
 	isStatusPending, isRemovalPending bool
 }
 
@@ -64,7 +70,7 @@ func (r *Room) updateRecorderSigns(recorder *Member) (now eventloop.RunningTime)
 		state.id, state.heardTime, state.mediaTime, state.aliveTime = recorder.state.Record.ID, now, now, 0
 	}
 	if recorder.hasRecorderMedia() {
-		state.heardTime, state.mediaTime, state.aliveTime = now, now, max(state.aliveTime, now.Add(-maxMediaSignAge))
+		state.heardTime, state.mediaTime, state.aliveTime = now, now, max(state.aliveTime, r.loop.GetWallTime().Add(-maxMediaSignAge))
 	}
 	return now
 }
@@ -80,16 +86,29 @@ func (r *Room) isRecorderLost(recorder *Member) bool {
 		r.service.config.GetRunningTime().Sub(r.recording.recorder.mediaTime) > recorderMediaTimeout
 }
 
+// getRecorderTimes returns the stored ones, with this owner's later sign of life.
+func (r *Room) getRecorderTimes() roster.RecorderTimes {
+	times := r.writer.GetRecorderTimes()
+	times.AliveTime = max(times.AliveTime, r.recording.recorder.aliveTime)
+	return times
+}
+
 // superviseRecorder runs at each tick.
 func (r *Room) superviseRecorder(recorder *Member) {
 	r.sendRecorderStatus()
-	state := &r.recording.recorder
-	if state.isRemovalPending || r.getRecorderSilence(recorder) <= recorderTimeout {
+	state, now := &r.recording.recorder, r.updateRecorderSigns(recorder)
+	if hasMedia := recorder.hasRecorderMedia(); hasMedia || now.Sub(state.mediaTime) >= recorderStallTimeout {
+		moderation.StageRecorderStall(r.writer, recorder.state.Record.ID, !hasMedia)
+	}
+	if times := r.getRecorderTimes(); times.AliveTime.Sub(r.writer.GetRecorderTimes().AliveTime) >= aliveWriteInterval {
+		r.writer.StageRecorderTimes(times)
+	}
+	if state.isRemovalPending || now.Sub(state.heardTime) <= recorderTimeout {
 		return
 	}
 	// A staged leave cannot be withdrawn, so a write first shows that the store is reachable.
 	state.isRemovalPending = true
-	r.writer.StageHeader()
+	r.writer.StageRecorderTimes(r.getRecorderTimes())
 	r.writer.RunAfterCommit(func() {
 		state.isRemovalPending = false
 		if _, present := r.findRecorder(); present == recorder && r.getRecorderSilence(recorder) > recorderTimeout {
@@ -104,13 +123,17 @@ func (r *Room) prepareRecordingForJoin(request *roster.Record) {
 		r.stopAfterEmptyRoom()
 		return
 	}
-	state := &r.recording.recorder
-	if state.predecessor = nil; r.isRecordingOn() {
-		state.predecessor = &recorderState{heardTime: state.heardTime, aliveTime: state.aliveTime}
-		if state.id == 0 {
-			state.predecessor.heardTime = r.service.config.GetRunningTime()
-		}
+	now, previous := r.loop.GetWallTime(), r.getRecorderTimes()
+	times := roster.RecorderTimes{JoinTime: now, AliveTime: now}
+	switch {
+	case !r.isRecordingOn():
+	case previous.PredecessorTime != 0 && previous.AliveTime.Sub(previous.JoinTime) < maxFirstManifestDelay:
+		times.PredecessorTime = previous.PredecessorTime
+	default:
+		// An earlier release stored no time.
+		times.PredecessorTime = cmp.Or(previous.AliveTime, now)
 	}
+	r.writer.StageRecorderTimes(times)
 	r.acceptStarts()
 }
 
@@ -160,7 +183,7 @@ func (r *Room) handleRecordingAck(applied *wire.Applied) {
 	case recorder == nil || m == nil || m.state.Record.RequestID != applied.RequestID:
 	case m == recorder:
 		now := r.updateRecorderSigns(recorder)
-		state.heardTime, state.aliveTime = now, now
+		state.heardTime, state.aliveTime = now, r.loop.GetWallTime()
 		r.acceptStartsIfRecorded()
 	case applied.RosterVersion >= uint64(id) && m.state.Record.Rights.HasAny():
 		if m.lacksNotice(id) && !state.isStatusPending {
@@ -181,10 +204,8 @@ func (r *Room) sendRecorderStatus() {
 		return
 	}
 	status := &protocol.RecorderStatus{RosterVersion: r.audience.publicVersion}
-	if previous := state.predecessor; previous != nil {
-		aliveTime := cmp.Or(previous.aliveTime, previous.heardTime.Add(-maxMediaSignAge))
-		status.PredecessorAgeMillis = max(r.service.config.GetRunningTime().Sub(aliveTime).Milliseconds(), 1)
-		status.IsPredecessorOlder = previous.aliveTime == 0
+	if predecessorTime := r.writer.GetRecorderTimes().PredecessorTime; predecessorTime != 0 {
+		status.PredecessorAgeMillis = max(r.loop.GetWallTime().Sub(predecessorTime).Milliseconds(), 1)
 	}
 	for m := range r.members.IterateValues() {
 		if !m.state.Record.IsAudience && m.lacksNotice(id) {
