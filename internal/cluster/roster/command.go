@@ -36,7 +36,7 @@ func (c *Change) GetEndSequence() uint32 {
 	return 0
 }
 
-// CallResult is the outcome of an end or removal of the server API that has taken effect without a Change.
+// CallResult is the outcome of a request of the server API that has ended without a Change.
 type CallResult struct {
 	// Version is the one whose enforcement the request awaits. WasAbsent means that it has found no member.
 	Version   uint64 `json:"version"`

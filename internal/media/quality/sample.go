@@ -68,8 +68,8 @@ type Sample struct {
 	Sender SenderVote
 	// SheddingTime is the time in which the node has lowered the video quality for lack of CPU or egress.
 	SheddingTime Millis
-	// sessionlessTimes has the time of the paused tiles whose senders have no session, until ResolveSessionlessTiles.
-	sessionlessTimes map[protocol.MemberID]Millis
+	// SessionlessTimes has the time of the paused tiles whose senders have no session, until ResolveSessionlessTiles.
+	SessionlessTimes map[protocol.MemberID]Millis
 }
 
 // LinkSample holds the sums of one direction.

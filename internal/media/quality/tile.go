@@ -100,25 +100,25 @@ func (s *Sample) AddReducedTile(senderID protocol.MemberID, elapsed time.Duratio
 
 // AddSessionlessTile notes the elapsed time of a paused tile whose sender has no session. Only the roster knows whether its camera is on.
 func (s *Sample) AddSessionlessTile(senderID protocol.MemberID, elapsed time.Duration) {
-	if s.sessionlessTimes == nil {
-		s.sessionlessTimes = map[protocol.MemberID]Millis{}
+	if s.SessionlessTimes == nil {
+		s.SessionlessTimes = map[protocol.MemberID]Millis{}
 	}
-	s.sessionlessTimes[senderID] += ToMillis(elapsed)
+	s.SessionlessTimes[senderID] += ToMillis(elapsed)
 }
 
 // ResolveSessionlessTiles counts the tiles of AddSessionlessTile as paused by their sender if its camera is on.
 func (s *Sample) ResolveSessionlessTiles(isCameraOn func(protocol.MemberID) bool) {
-	if s.sessionlessTimes == nil {
+	if s.SessionlessTimes == nil {
 		return
 	}
-	for _, senderID := range slices.Sorted(maps.Keys(s.sessionlessTimes)) {
-		if duration := s.sessionlessTimes[senderID]; isCameraOn(senderID) {
+	for _, senderID := range slices.Sorted(maps.Keys(s.SessionlessTimes)) {
+		if duration := s.SessionlessTimes[senderID]; isCameraOn(senderID) {
 			s.TileTime += duration
 			s.PausedTime += duration
 			s.chargeCause(CauseSender, duration, senderID)
 		}
 	}
-	s.sessionlessTimes = nil
+	s.SessionlessTimes = nil
 }
 
 func (s *Sample) chargeCause(cause Cause, duration Millis, senderID protocol.MemberID) {

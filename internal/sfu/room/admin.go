@@ -115,15 +115,21 @@ func (r *Room) concludeRequest(request *wire.AdminRequest, result roster.CallRes
 	r.enforceResult(request, result, reply)
 }
 
-// enforceResult answers an end or a removal once the leaves up to result.Version are enforced.
+// enforceResult answers request once the leaves up to result.Version are enforced. Only an end or a removal can have found a member.
 func (r *Room) enforceResult(request *wire.AdminRequest, result roster.CallResult, reply func(wire.AdminReply)) {
+	enforcedReply := reply
 	if result.WasAbsent {
-		reply = replyAbsence(request, reply)
+		enforcedReply = replyAbsence(request, reply)
 	}
-	if request.Action == wire.AdminEndRoom {
-		r.enforceEnd(result.Version, reply)
-	} else {
-		r.enforceRestriction(newRestriction(request, result.Version), reply)
+	switch {
+	case request.Action == wire.AdminEndRoom:
+		r.enforceEnd(result.Version, enforcedReply)
+	case request.Action == wire.AdminRemove:
+		r.enforceRestriction(newRestriction(request, result.Version), enforcedReply)
+	case request.Command.Command.Action.GetSpec().IsRestriction:
+		r.enforceAbsence(request, reply)
+	default:
+		r.refuseCommand(request, request.NewAbsenceError(), reply)
 	}
 }
 

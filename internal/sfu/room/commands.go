@@ -3,13 +3,14 @@ package room
 import (
 	"fmt"
 
+	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/protocol"
 )
 
 // A command has one outcome, although its client and its gateways can each send several copies:
 //   - An accepted command stages a change that names it. A repetition finds that, and only completes and awaits it.
-//     An end or removal with an idempotency key stores a roster.CallResult if it has no change to stage.
+//     A request with an idempotency key stores a roster.CallResult if it has no change to stage, or finds no member.
 //   - A refused command stages nothing. A copy from an earlier connection is not run, and the owner and the gateway
 //     answer any other from their wire.CommandRefusals.
 
@@ -31,7 +32,7 @@ func (r *Room) runCommand(request wire.AdminRequest, reply func(wire.AdminReply)
 		refusal = r.checkCommand(&request)
 	}
 	if refusal != nil {
-		r.replyAfterCommit(wire.AdminReply{Error: refusal}, reply)
+		r.refuseCommand(&request, refusal, reply)
 		return
 	}
 	if first != nil {
@@ -51,6 +52,21 @@ func (r *Room) runCommand(request wire.AdminRequest, reply func(wire.AdminReply)
 		r.writer.StageCommand(request.Command, func() { r.muteAll(&request, first != nil, reply) })
 	default:
 		r.writer.StageCommand(request.Command, func() { r.runAdminRequest(&request, reply) })
+	}
+}
+
+// refuseCommand answers a command that has staged no change.
+func (r *Room) refuseCommand(request *wire.AdminRequest, refusal *protocol.Error, reply func(wire.AdminReply)) {
+	if refusal.Code == protocol.ErrorNotFound {
+		r.stageAbsence(request)
+	}
+	r.replyAfterCommit(wire.AdminReply{Error: refusal}, reply)
+}
+
+// stageAbsence keeps the repetitions of a request with an idempotency key from applying to a later member or meeting.
+func (r *Room) stageAbsence(request *wire.AdminRequest) {
+	if _, isFound := r.writer.FindCallResult(request.Command); request.HasIdempotencyKey && !isFound {
+		r.writer.StageCallResult(request.Command, roster.CallResult{Version: r.writer.Staged.GetVersion(), WasAbsent: true})
 	}
 }
 

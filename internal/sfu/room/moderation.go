@@ -45,7 +45,7 @@ func (r *Room) runStateCommand(request *wire.AdminRequest, first *roster.Change,
 			return
 		}
 		if refusal != nil {
-			r.replyAfterCommit(wire.AdminReply{Error: refusal}, reply)
+			r.refuseCommand(request, refusal, reply)
 			return
 		}
 		first = &staged.GetLog()[len(staged.GetLog())-1]

@@ -76,6 +76,8 @@ type Cluster struct {
 	GetExtraDelay func(source, target *Process) time.Duration
 	// NodeLinkRate, unless it is 0, limits each direction between two nodes. It must not return to 0.
 	NodeLinkRate bwe.Bitrate
+	// GatewayLinkRate is the same between a node and a gateway.
+	GatewayLinkRate bwe.Bitrate
 	// GetStoreDelay, if it is set, returns the wait of a transaction in the store. One that times out still takes effect.
 	GetStoreDelay func(source *Process, transaction store.Transaction) time.Duration
 	// ObserveEnvelope, if it is set, sees each envelope when it is sent.

@@ -15,7 +15,7 @@ import (
 type path struct {
 	queue []func()
 	timer *eventloop.Timer
-	// link is used while Cluster.NodeLinkRate is set.
+	// link is used while the path has a rate.
 	link slowLink
 }
 

@@ -17,9 +17,13 @@ type slowLink struct {
 	idleTime eventloop.Time
 }
 
-// transmit is enqueue after the wait that Cluster.NodeLinkRate causes for envelope.
+// transmit is enqueue after the wait that Cluster.NodeLinkRate or Cluster.GatewayLinkRate causes for envelope.
 func (c *Cluster) transmit(source, target *Process, envelope *wire.Envelope, deliver func()) {
-	if c.NodeLinkRate == 0 || source.Node == nil || target.Node == nil {
+	rate := c.NodeLinkRate
+	if source.Node == nil || target.Node == nil {
+		rate = c.GatewayLinkRate
+	}
+	if rate == 0 {
 		c.enqueue(source, target, deliver)
 		return
 	}
@@ -29,7 +33,7 @@ func (c *Cluster) transmit(source, target *Process, envelope *wire.Envelope, del
 		// A connection sends the descriptions of the types only at its start.
 		link.measureEnvelope(c, &wire.Envelope{})
 	}
-	duration := time.Duration(link.measureEnvelope(c, envelope)) * time.Second / time.Duration(c.NodeLinkRate.GetBytes(time.Second))
+	duration := time.Duration(link.measureEnvelope(c, envelope)) * time.Second / time.Duration(rate.GetBytes(time.Second))
 	link.idleTime = max(link.idleTime, c.Loop.Now()).Add(duration)
 	c.Loop.RunAfter(link.idleTime.Sub(c.Loop.Now()), func() { c.enqueue(source, target, deliver) })
 }
