@@ -37,7 +37,8 @@ The recording's start is one, but would list hours of good files as a gap. So th
 ## A recorder without media
 
 Removing its entry would tell nobody: it has signalling, so it joins again within 250 ms, and each cycle makes a directory. Its entry must also be there at the moment its media returns.
-So the entry stays, and after 2 s without media the owner stores `RoomState.IsRecorderStalled`, until any recorder has media again.
+So the entry stays, and if the recorder still answers after 2 s without media, the owner stores `RoomState.IsRecorderStalled`, until any recorder has media again.
+The first version also set it for a crashed recorder. The page then showed "Recording" beside the interruption, and the interruption beside its successor.
 
 ## The notice
 

@@ -45,8 +45,9 @@ func RecordRoom(ctx context.Context, config Config, room string) error {
 		}
 		var next *recordingPart
 		if next, err = config.recordUntilStop(ctx, *request); next != nil {
-			part, failure = next, cmp.Or(failure, err)
+			part = next
 		}
+		failure = cmp.Or(failure, err)
 	}
 	return failure
 }

@@ -6,4 +6,4 @@
 
 **Fix.** The room's state has `recorderStalled` after 2 s without media. `isRecordingInterrupted`, the meeting page and `admin members` include it. See [recording-state.md](../recording-state.md).
 
-**Test.** `TestMembersAreToldWhileNoMediaReachesTheRecorder`.
+**Test.** `TestMembersAreToldWhileNoMediaReachesTheRecorder`, and test/web/recording-state.test.js.

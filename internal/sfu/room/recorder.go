@@ -20,7 +20,7 @@ const (
 	recorderMediaTimeout = 3500 * time.Millisecond
 	// maxMediaSignAge is how long a failed recorder in a further section can still seem to acknowledge its media.
 	maxMediaSignAge = 2500 * time.Millisecond
-	// After recorderStallTimeout without media, the members are told that the recording is interrupted.
+	// A recorder that still answers after recorderStallTimeout without media is stalled. A silent one loses its entry instead.
 	recorderStallTimeout = 2 * time.Second
 	// aliveWriteInterval is how often roster.RecorderTimes.AliveTime is stored. After a change of the owner, the gap
 	// between two recorders can be listed as that much longer.
@@ -97,8 +97,8 @@ func (r *Room) getRecorderTimes() roster.RecorderTimes {
 func (r *Room) superviseRecorder(recorder *Member) {
 	r.sendRecorderStatus()
 	state, now := &r.recording.recorder, r.updateRecorderSigns(recorder)
-	if hasMedia := recorder.hasRecorderMedia(); hasMedia || now.Sub(state.mediaTime) >= recorderStallTimeout {
-		moderation.StageRecorderStall(r.writer, recorder.state.Record.ID, !hasMedia)
+	if recorder.hasRecorderMedia() {
+		moderation.StageRecorderStall(r.writer, recorder.state.Record.ID, false)
 	}
 	if times := r.getRecorderTimes(); times.AliveTime.Sub(r.writer.GetRecorderTimes().AliveTime) >= aliveWriteInterval {
 		r.writer.StageRecorderTimes(times)
@@ -184,6 +184,9 @@ func (r *Room) handleRecordingAck(applied *wire.Applied) {
 	case m == recorder:
 		now := r.updateRecorderSigns(recorder)
 		state.heardTime, state.aliveTime = now, r.loop.GetWallTime()
+		if !r.isFollower() && now.Sub(state.mediaTime) >= recorderStallTimeout {
+			moderation.StageRecorderStall(r.writer, id, true)
+		}
 		r.acceptStartsIfRecorded()
 	case applied.RosterVersion >= uint64(id) && m.state.Record.Rights.HasAny():
 		if m.lacksNotice(id) && !state.isStatusPending {
