@@ -1,6 +1,6 @@
 # Journal
 
-Each entry has one design decision: the problem, the options with their figures, and the choice. [bugs/](bugs) has one entry for each bug.
+Each entry has one design decision: the problem, the options with their figures, and the choice. [bugs/](bugs) has one entry for each bug, and [known-bugs.md](known-bugs.md) the state of those of commit 0ebace08.
 An entry describes its own time, and [docs/](../docs) the present. An asterisk marks one whose code is wholly or partly only in commit a0b6490.
 
 ## Control plane
@@ -30,6 +30,15 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [Mutes after a restore from a backup](mutes-after-restore.md)
 - [A drain discarded copies of ended rooms](drain-discards-ended-rooms.md)
 - [Sans-IO cores on one kind of event loop](sans-io-cores.md)
+- [The stored end of a meeting](meeting-end.md)
+- [One admission check](admission.md)
+- [A mute-all is one stored version](room-mutes.md)
+- [A command has one outcome](command-outcomes.md)
+- [An echo follows the commit of the text](echo-after-text.md)
+- [One rule for `reset` and `dataGap`](room-history.md)
+- [The key for data messages](message-encryption.md)
+- [Work that grew with the number of rooms or members](bounded-work.md)
+- [The upgrade from 0ebace08 does not roll](mesh-version-3.md)
 
 ## Store
 
@@ -60,6 +69,9 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [The common causes of late rejoins](promise-3-causes.md)
 - [From the join to the first audio](session-setup.md) \*
 - [Media paths: ICE roles, TCP and TLS](media-paths.md)
+- [A node tests its suspicion with one room](trial-moves.md)
+- [One decision for optional moves and standby changes](optional-changes.md)
+- [Bounding the replication in a connection](replication-window.md)
 
 ## Media
 
@@ -118,7 +130,8 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [Where the time goes](where-the-time-goes.md)
 - [One compression for each broadcast](shared-frames.md)
 - [Comparing cost with LiveKit](livekit-comparison.md)
-- [What the correctness fixes cost](cost-of-the-fixes.md)
+- [What the correctness fixes cost](cost-of-the-fixes.md), and [those since 0ebace08](cost-since-0ebace08.md)
+- [Scripts for separate machines](separate-machines.md)
 
 ## Features
 
@@ -126,6 +139,9 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [Lock, rights, blocks, hands, attributes and the waiting room](moderation.md)
 - [Recording](recording.md)
 - [A record of each call](call-records.md)
+- [How close a call record is to its links](call-record-accuracy.md)
+- [A recording is stored state of its meeting](recording-state.md)
+- [A gap is whatever is not proven](recording-gaps.md)
 - [The sound of a screen, and the return after a sleep](screen-audio.md)
 - [A quality record for each call](quality-records.md) \*
 
@@ -176,3 +192,9 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [Audit of the tests since 7f5a4ee](test-audit.md)
 - [Review of the tests that changed since 59a92dc7](test-review.md)
 - [Tests replaced with the checker's changes](replaced-tests-checker.md)
+- [Tests that changed with the admission check](replaced-tests-admission.md)
+- [Replaced tests: data messages and the room's history](replaced-tests-data.md)
+- [Replaced tests of the recorder](replaced-tests-recording.md)
+- [Replaced tests: needless rejoins, and the mesh version](replaced-tests-rejoin.md)
+- [Tests replaced with the checker's handling of delayed packets](replaced-tests-scale.md)
+- [Tests replaced with the verification of successors](replaced-tests-standbys.md)
