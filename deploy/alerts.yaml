@@ -28,12 +28,19 @@ groups:
         expr: max(steadycall_store_reachable) == 0 or max(steadycall_store_reachable and steadycall_sfu_draining) == 0
         for: 30s
         labels: {severity: critical}
+        annotations:
+          summary: No node has a working store. After a power loss it awaits every member. If one will not return, run `steadycall store` with an empty data directory at its address.
+      - alert: SteadycallUndatedTokensRefused
+        expr: sum(increase(steadycall_sfu_undated_tokens_total[10m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The store has lost its revocations, so tokens without `iat` are refused. Sign them with `iat`, or run `steadycall admin accept-earlier-tokens`.
       - alert: SteadycallGenerationWaiting
         expr: max(steadycall_generation_waiting) == 1
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: The store may have lost data, and all joins wait. `steadycall admin generation` names the missing nodes.
+          summary: The store may have lost data, and all joins wait. `steadycall admin generation` names the missing nodes. If they have ended, run `steadycall admin open-generation`.
       - alert: SteadycallStoreUnreachable
         expr: steadycall_store_reachable == 0 and on () max(steadycall_store_reachable) == 1
         for: 2m

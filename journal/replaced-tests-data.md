@@ -26,3 +26,4 @@ The simulator's checker allows a gap, and the black-box checker a reset, after a
 - `TestEventsAreDroppedOnlyAfterTheRetryPeriod` and `TestFailedEventIsDroppedAlone` wait an hour, not 5 minutes.
 - `TestDataIsPacedByItsEncodedSize` supplies echoes, which the new window needs. Its limits are unchanged.
 - The black-box checker took a replay for a duplicate, although the protocol prescribes it: a client had sent its resume on one connection before another delivered the message. It allows only that case, once for each connection, and never for an SDK.
+- Both checkers allow a gap as the last delivery before a member's own leave. It reports messages that were silently missing before.

@@ -37,6 +37,8 @@ type Error struct {
 	IsFatal bool `json:"fatal,omitempty"`
 	// RetryAfterMillis, if positive, is when the same request may be repeated.
 	RetryAfterMillis int64 `json:"retryAfterMs,omitempty"`
+	// HasDataGap, with ErrorLeft, means that the client has missed data messages from before the leave.
+	HasDataGap bool `json:"dataGap,omitempty"`
 	// LeaveReason and RosterVersion describe the committed leave behind ErrorLeft.
 	LeaveReason   LeaveReason `json:"leaveReason,omitempty"`
 	RosterVersion uint64      `json:"rosterVersion,omitempty"`

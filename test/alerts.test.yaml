@@ -225,6 +225,14 @@ tests:
       - expr: group by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples: [{labels: '{alertname="SteadycallProcessDown"}', value: 1}]
+  - name: undated tokens are refused
+    interval: 1m
+    input_series:
+      - {series: 'steadycall_sfu_undated_tokens_total{instance="a"}', values: 0x15 1x5}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="SteadycallUndatedTokensRefused"}', value: 1}]
   - name: no quorum
     interval: 1m
     input_series:

@@ -234,7 +234,9 @@ func TestServerMessageUnderASecondIndexIsDeliveredOnce(t *testing.T) {
 	f.receive(protocol.ServerMessage{Joined: &protocol.Joined{MemberID: ownID, Generation: "second", IsReset: true}})
 	f.receive(protocol.ServerMessage{Data: &protocol.Data{Sequence: 1, Index: 20, RequestID: "first"}})
 	f.receive(protocol.ServerMessage{Data: &protocol.Data{Sequence: 2, Index: 21, RequestID: "second"}})
-	expectEqual(t, "deliveries", 2, len(getEvents[DataReceived](f)))
+	// Its idempotency key has expired.
+	f.receive(protocol.ServerMessage{Data: &protocol.Data{Sequence: 3, Index: 22, RequestID: "second"}})
+	expectEqual(t, "deliveries", 3, len(getEvents[DataReceived](f)))
 }
 
 func TestBacklogWaitsForEchoesSoThatOtherRequestsPassIt(t *testing.T) {
@@ -254,4 +256,10 @@ func TestClientDialsAgainOnlyIfItsMessageHasNotReachedTheGateway(t *testing.T) {
 		f.receive(protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{IsOwnerAlive: true, InputAgeMillis: inputAgeMillis}})
 		expectEqual(t, fmt.Sprint("connections at an input age of ", inputAgeMillis), expectedCount, len(f.connections))
 	}
+}
+
+func TestLeftErrorWithADataGapIsReported(t *testing.T) {
+	f := newJoinedFixture(t)
+	f.receive(protocol.ServerMessage{Error: &protocol.Error{Code: protocol.ErrorLeft, IsFatal: true, HasDataGap: true}})
+	expectEqual(t, "DataLost events", 1, len(getEvents[DataLost](f)))
 }

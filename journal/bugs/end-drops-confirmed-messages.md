@@ -9,3 +9,7 @@
 **Fix.** Before a leave that the client has not requested, it gets the rest if that is at most 64 KiB, and otherwise a gap. Sending everything could delay the removal by minutes.
 
 **Test.** `TestEndGivesASlowReaderItsMessagesOrAGapBeforeItsLeave`.
+
+## A member that was reconnecting
+
+A second tester (a model) found what that fix had left out. A member whose gateway had crashed resumed after the end, and got `left` with neither the message nor a gap. An empty room deletes its messages, so each leave now stores the index of the last message for its member. The error `left` has `dataGap` if the resume's index is lower, and both SDKs report that (`TestMemberThatResumesAfterTheEndIsToldOfMissedMessages`).

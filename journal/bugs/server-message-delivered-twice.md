@@ -9,3 +9,5 @@
 **Fix.** An owner whose log has a gap after the request's position answers 503, and appends nothing. A cut-off earlier owner can still commit a pending message that a destroyed later owner has delivered, so both SDKs also drop a `requestId` that they have had.
 
 **Test.** `TestServerMessageWhoseEntryIsLostIsNotRepeated`, `TestServerMessageUnderASecondIndexIsDeliveredOnce`, and its counterpart in `test/web/membership.test.js`.
+
+**A bug of that fix.** A second tester (a model) reused an `Idempotency-Key` after it had expired. The room stored a new message with the same `requestId`, and the SDKs dropped it. They now compare only the IDs from before the latest gap or reset. The same tests cover it.

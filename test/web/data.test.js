@@ -221,3 +221,13 @@ test('unreliable messages are delivered without a sequence', (context) => {
   for (const text of ['a', 'b']) browser.receive({ data: { from: OTHER_ID, sequence: 0, reliable: false, text } });
   assert.deepEqual(actual, [true, false, false]);
 });
+
+test('the error left reports the messages that the member has missed', (context) => {
+  const { browser, room } = joinRoom(context);
+  /** @type {string[]} */
+  const events = [];
+  room.on('dataLost', () => events.push('dataLost'));
+  room.on('disconnected', () => events.push('disconnected'));
+  browser.receive({ error: { code: 'left', message: 'left', leaveReason: 'room-ended', fatal: true, dataGap: true } });
+  assert.deepEqual(events, ['dataLost', 'disconnected']);
+});

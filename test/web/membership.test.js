@@ -167,7 +167,9 @@ test('a message of the server API under a second index is delivered once', (cont
   sockets[0].receive({ dataGap: { index: 4 } });
   sockets[0].receive({ data: { sequence: 1, index: 20, text: 'a', requestId: 'first' } });
   sockets[0].receive({ data: { sequence: 2, index: 21, text: 'b', requestId: 'second' } });
-  assert.deepEqual(dataIndexes, [8, 21]);
+  // Its idempotency key has expired.
+  sockets[0].receive({ data: { sequence: 3, index: 22, text: 'b', requestId: 'second' } });
+  assert.deepEqual(dataIndexes, [8, 21, 22]);
 });
 
 const JOINED_AS_SENDER = { joined: { ...JOINED.joined, rights: { data: true } } };

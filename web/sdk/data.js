@@ -106,10 +106,13 @@ export class DataExchange {
    */
   #lastServerIndex = 0;
   /**
-   * The request IDs of the latest such messages, one of which can get a second index after that loss.
+   * The request IDs of the latest such messages. One from before the latest gap or reset can get a second index.
+   * Otherwise an ID repeats only with an expired idempotency key.
    * @type {Set<string>}
    */
   #serverRequestIds = new Set();
+  /** @type {Set<string>} */
+  #suspectRequestIds = new Set();
   /** @type {string | undefined} */
   #resetGeneration;
   #hasRight = true;
@@ -276,7 +279,7 @@ export class DataExchange {
   acceptDelivery(senderId, sequence, index = 0, requestId = '') {
     if (senderId === 0) {
       const requestIds = this.#serverRequestIds;
-      if (index <= this.#lastServerIndex || requestIds.has(requestId)) return false;
+      if (index <= this.#lastServerIndex || this.#suspectRequestIds.has(requestId)) return false;
       this.#lastServerIndex = index;
       if (requestId) requestIds.add(requestId);
       const [oldestId] = requestIds;
@@ -291,6 +294,7 @@ export class DataExchange {
   /** @param {number} index That of a gap, which can be below the latest after a loss of the store. */
   handleGap(index) {
     this.#lastServerIndex = Math.min(this.#lastServerIndex, index);
+    this.#suspectRequestIds = new Set(this.#serverRequestIds);
   }
 
   /**
@@ -301,7 +305,7 @@ export class DataExchange {
   forgetSenders({ generation, commonMemberId = 0 }) {
     if (generation && generation === this.#resetGeneration) return;
     this.#resetGeneration = generation;
-    this.#lastServerIndex = 0;
+    this.handleGap(0);
     for (const senderId of this.#lastSequenceBySender.keys())
       if (senderId > commonMemberId) this.#lastSequenceBySender.delete(senderId);
   }

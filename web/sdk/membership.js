@@ -280,7 +280,8 @@ export class Membership {
   }
 
   /** @param {ServerError} error */
-  #handleRefusal({ code, message, leaveReason, commandSequence }) {
+  #handleRefusal({ code, message, leaveReason, commandSequence, dataGap }) {
+    if (dataGap) this.#handler.handleMessage({ dataGap: { index: this.#dataIndex } });
     this.commands.handleLeave(commandSequence);
     this.#handler.handleEnd(leaveReason ?? code, new SteadycallError(code, message));
   }

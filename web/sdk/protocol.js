@@ -98,6 +98,7 @@ export const BEACON_STREAM_ID = 'beacon';
  * @property {number} [retryAfterMs]
  * @property {number} [commandSequence]
  * @property {LeaveReason} [leaveReason]
+ * @property {boolean} [dataGap] The member has missed data messages from before its leave.
  * @property {number} [rosterVersion]
  */
 

@@ -45,6 +45,9 @@ func (w *Writer) buildBatch() *batch {
 	for index := range built.changes {
 		change := &built.changes[index]
 		change.LogTime = built.header.LogTime
+		if change.Kind == protocol.ChangeLeave && w.Messages != nil {
+			change.LastDataIndex = w.Messages.FindLastDataIndex(change)
+		}
 		operations = append(operations, schema.NewPut(getLogKey(room, change.Version), change))
 	}
 	for _, removal := range built.removals {

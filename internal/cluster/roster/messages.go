@@ -61,6 +61,8 @@ type MessageWrite struct {
 type MessageSource interface {
 	// TakeMessageWrite is called once for each transaction, and may return nil.
 	TakeMessageWrite() *MessageWrite
+	// FindLastDataIndex returns the LastDataIndex of a leave in the transaction of the latest TakeMessageWrite.
+	FindLastDataIndex(leave *Change) uint64
 	// HandleMessageCommit reports the commit of the latest MessageWrite, before Writer.HandleCommit.
 	HandleMessageCommit()
 }

@@ -179,6 +179,8 @@ type Change struct {
 	Time eventloop.WallTime `json:"time"`
 	// LogTime is that of the header with which it was committed. An older program writes none, and Time stands in for it.
 	LogTime eventloop.Time `json:"logTime,omitzero"`
+	// LastDataIndex, in a leave, is that of the last data message for the member. It outlasts the messages.
+	LastDataIndex uint64 `json:"dataIndex,omitzero"`
 	// Command lets a later owner recognize the repetition of the command that has made the change.
 	Command CommandID `json:"command,omitzero"`
 	// Meeting, unless it is nil, replaces the room's. It is immutable.

@@ -165,6 +165,7 @@ func (w metricWriter) writeNode(status *control.Status) {
 	w.writeMetric("sfu_protected_participants", "Participants with a checked path to a standby.", float64(protectedCount))
 	w.writeMetric("sfu_capacity_participants", "Participants that the node can carry; 0 while it is not ready.", float64(capacity))
 	w.writeMetric("sfu_free_participants", "Capacity left after the rooms' growth and standby duty.", float64(freeCount))
+	w.writeMetric("sfu_undated_tokens_total", "Joins refused after a loss of the store, because their tokens have no iat.", float64(status.UndatedTokenCount))
 	w.writeMetric("sfu_refusals_total", "Rooms and joins refused for lack of capacity.", float64(status.RefusalCount))
 	w.writeMetric("sfu_rejoins_total", "Media sessions replaced by new ones.", float64(status.RejoinCount))
 	w.writeMetric("sfu_relay_unreachable_peers", "Live peers with which UDP at sfu.relay_advertise fails.", float64(len(status.RelayUnreachablePeers)))

@@ -55,3 +55,24 @@ func TestEndGivesASlowReaderItsMessagesOrAGapBeforeItsLeave(t *testing.T) {
 		})
 	}
 }
+
+func TestMemberThatResumesAfterTheEndIsToldOfMissedMessages(t *testing.T) {
+	t.Parallel()
+	for _, absence := range []time.Duration{time.Second, 20 * time.Second} {
+		c := controltest.New(t, controltest.Options{})
+		clients := c.StartRoom(room, 3)
+		sender, recipient, other := clients[0], clients[1], clients[2]
+		sendNumberedData(c, sender, "received ", 1, 100*time.Millisecond)
+		setOffline(clients[1:], true)
+		sender.SendData("missed", recipient.MemberID)
+		waitForDataCount(c, time.Second, 2, sender)
+		gateway := c.Gateways[0]
+		gateway.Run(func() { gateway.Gateway.EndRoom(room, controltest.MapPending(func(*protocol.Error) {})) })
+		c.Loop.RunFor(absence)
+		setOffline(clients, false)
+		c.WaitUntil(5*time.Second, "both have left", func() bool { return recipient.HasLeft && other.HasLeft })
+		if actual := []bool{recipient.Errors[0].HasDataGap, other.Errors[0].HasDataGap}; !actual[0] || actual[1] {
+			t.Errorf("after %s, HasDataGap of the recipient and the other member is %v, expected only the first", absence, actual)
+		}
+	}
+}

@@ -37,6 +37,8 @@ type Status struct {
 	HandoverCount uint64
 	// RefusalCount counts the rooms and joins refused for lack of capacity.
 	RefusalCount uint64
+	// UndatedTokenCount counts the joins refused after a loss of the store, because their tokens have no issue time.
+	UndatedTokenCount uint64
 	// RejoinCount counts the media sessions that were replaced by new ones.
 	RejoinCount uint64
 	// EventCounters is served beside this Status, not in it.
@@ -102,7 +104,8 @@ func (n *Node) GetStatus() Status {
 		IsReady:    n.isRegistered() && !n.moves.IsDraining() && !n.store.IsIsolated() && !n.isUnserved() && !n.mediaPath.IsOutOfService(),
 		IsDraining: n.moves.IsDraining(), ParticipantCount: n.participantCount, Load: n.getLoad(), CPUUtilization: n.workers.GetUsage().Utilization,
 		TakeoverCount: n.takeovers.takeoverCount, HandoverCount: n.takeovers.handoverCount,
-		RefusalCount: n.refusalCount, RejoinCount: n.sections.GetRejoinCount(), EventCounters: n.rosters.GetEventCounters(),
+		UndatedTokenCount: n.rosters.GetUndatedTokenCount(),
+		RefusalCount:      n.refusalCount, RejoinCount: n.sections.GetRejoinCount(), EventCounters: n.rosters.GetEventCounters(),
 		RecentTakeovers: slices.Clone(n.takeovers.recent), Workers: n.workers.ListReplies(), Calls: n.history.GetMetrics(),
 	}
 	for _, room := range n.rooms.ListValues() {

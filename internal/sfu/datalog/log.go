@@ -138,9 +138,22 @@ func (l *Log) HasEchoAfter(sender protocol.MemberID, sequence uint32, index uint
 	return sequence > mark.Sequence || mark.SentIndex > index
 }
 
-// HasMessageAfter reports whether a committed message of another sender for member follows index.
-func (l *Log) HasMessageAfter(member protocol.MemberID, index uint64) bool {
-	return l.committed.getLastReceivedIndex(member) > index
+// FindLastReceivedIndex returns the index of the last message of another sender for member that is committed or in
+// flight, or 0. During the load that is the room's last.
+func (l *Log) FindLastReceivedIndex(member protocol.MemberID) uint64 {
+	if !l.IsLoaded() {
+		return l.position.LastIndex
+	}
+	index := l.committed.getLastReceivedIndex(member)
+	if l.inFlight != nil {
+		records := l.listBetween(l.committedIndex, l.inFlight.lastIndex)
+		for position := range records {
+			if record := &records[position]; record.Data.From != member && record.isFor(member) {
+				index = record.Data.Index
+			}
+		}
+	}
+	return index
 }
 
 // Append accepts message, for the members up to lastMemberID. Its Sequence must exceed GetAcceptedSequence.

@@ -213,7 +213,7 @@ func (c *Connection) EndData() {
 		return
 	}
 	c.SendDataThrough(c.data.log.GetCommittedIndex())
-	hasUnsentData := c.data.log.HasMessageAfter(c.record.ID, max(c.data.sentIndex, c.record.Admission.DataIndex))
+	hasUnsentData := c.data.log.FindLastReceivedIndex(c.record.ID) > max(c.data.sentIndex, c.record.Admission.DataIndex)
 	if c.data.log = nil; hasUnsentData || c.data.unconfirmedBytes > 0 {
 		c.SendDelivery(&wire.Delivery{EndsData: true, HasUnsentData: hasUnsentData})
 	}

@@ -71,13 +71,18 @@ func (r *Room) commitCancellation(identity, requestID string, done func(*protoco
 // decideJoin is the admission check of a new join, against the staged state with which it commits.
 func (r *Room) decideJoin(request *wire.Attach) (moderation.Join, *protocol.Error) {
 	present := r.members.Get(r.writer.Staged.FindIdentity(request.Member.Identity))
-	return moderation.DecideJoin(r.writer, moderation.JoinRequest{
+	join, refusal := moderation.DecideJoin(r.writer, moderation.JoinRequest{
 		Record: request.Member, Credentials: request.Credentials,
 		Generation: r.service.config.GetGeneration(), Time: r.loop.GetWallTime(),
 		IsPresentLeaving: present != nil && present.state.IsLeaving,
 		// The state of a member in a further section lacks its session.
 		HasPresentQuit: present != nil && present.state.HasQuit() && (present.isLocal() || !present.media.IsConnected()),
 	})
+	token := request.Member.Token
+	if refusal != nil && token.IssueMillis == 0 && r.service.config.GetGeneration().CheckToken(token) != nil {
+		r.service.undatedTokenCount++
+	}
+	return join, refusal
 }
 
 // admitJoin reports whether a new join may be staged. Otherwise it has refused or deferred a, or has asked its gateway.

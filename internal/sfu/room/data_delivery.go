@@ -68,10 +68,40 @@ func (r *Room) endDataOfRemovedMembers(changes []roster.Change) {
 	for index := range changes {
 		if change := &changes[index]; change.Kind == protocol.ChangeLeave && change.Reason != protocol.LeaveRequested {
 			if m := r.members.Get(change.Record.ID); m != nil && m.attachment != nil {
-				m.attachment.EndData()
+				m.attachment.endData(change)
 			}
 		}
 	}
+}
+
+// endData precedes the leave of the member of a. leave is nil if the log lacks it.
+func (a *attachment) endData(leave *roster.Change) {
+	if _, isReading := a.GetDataIndex(); isReading {
+		a.EndData()
+	} else if a.hasMissedData(leave) {
+		a.SendDelivery(&wire.Delivery{EndsData: true, HasUnsentData: true})
+	}
+}
+
+// hasMissedData reports whether the client had attached without a message from before leave, which may be nil.
+func (a *attachment) hasMissedData(leave *roster.Change) bool {
+	return leave != nil && leave.LastDataIndex > a.Request.Cursor.DataIndex
+}
+
+// refuseResume sends the error left for the former member with record.
+func (a *attachment) refuseResume(record *roster.Record) {
+	refusal := a.room.newLeftError(record)
+	refusal.HasDataGap = a.hasMissedData(a.room.findLeave(record))
+	a.Refuse(refusal)
+}
+
+// FindLastDataIndex implements roster.MessageSource. A member that has asked to leave awaits no message.
+func (r *Room) FindLastDataIndex(leave *roster.Change) uint64 {
+	index := r.data.log.FindLastReceivedIndex(leave.Record.ID)
+	if leave.Reason == protocol.LeaveRequested || !leave.Record.Rights.HasAny() || index <= leave.Record.Admission.DataIndex {
+		return 0
+	}
+	return index
 }
 
 // sendChangesAfterData sends changes, and puts each member's messages before its leave.

@@ -57,6 +57,6 @@ func (a *attachment) refuseFormerMember() {
 	if hasForked && uint64(record.ID) > version && r.findLeave(record) == nil {
 		a.Refuse(protocol.NewLeftError(record.ID, protocol.LeaveRosterLost))
 	} else {
-		a.Refuse(r.newLeftError(record))
+		a.refuseResume(record)
 	}
 }

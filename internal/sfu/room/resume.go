@@ -185,7 +185,7 @@ func (r *Room) answerResume(resume waitingResume) {
 		// Only the room's writer knows the version and the reason of the leave.
 		r.writer.RunAfterCommit(func() { r.handleAttach(a) })
 	case r.members.Get(id) != m || r.writer.Staged.GetMember(id) == nil:
-		r.writer.RunAfterCommit(func() { a.Refuse(r.newLeftError(&m.state.Record)) })
+		r.writer.RunAfterCommit(func() { a.refuseResume(&m.state.Record) })
 	case r.writer.GetAttempts(id).Latest < a.Request.Attempt:
 		// The transaction had no operation to spare.
 		r.resumes.waiting = append(r.resumes.waiting, resume)

@@ -50,6 +50,9 @@ func (r *Room) SetWriter(writer *roster.Writer) {
 func (r *Room) LoadRoster() {
 	r.openDataLog()
 	for _, member := range r.members.ListValues() {
+		if a, record := member.attachment, &member.state.Record; a != nil && r.writer.Committed.GetMember(record.ID) == nil && !r.isFollower() {
+			a.endData(r.findLeave(record))
+		}
 		member.sendMissingChanges()
 		if r.writer.Committed.GetMember(member.state.Record.ID) == nil {
 			member.recorder.RevertTakeover()

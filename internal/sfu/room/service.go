@@ -58,6 +58,7 @@ type Service struct {
 	replays                         *replayQueue
 	data                            *nodeData
 	snapshotCount, restrictionCount uint64
+	undatedTokenCount               uint64
 	eventCounters                   outbox.Counters
 }
 
@@ -71,6 +72,9 @@ func NewService(config Config) *Service {
 
 // GetEventCounters returns the sums over all rooms so far.
 func (s *Service) GetEventCounters() outbox.Counters { return s.eventCounters }
+
+// GetUndatedTokenCount returns how many joins a loss of the store has refused because their tokens have no issue time.
+func (s *Service) GetUndatedTokenCount() uint64 { return s.undatedTokenCount }
 
 // SetDataShare takes the node's part of the cluster's budget.
 func (s *Service) SetDataShare(share wire.DataShare) { s.data.getBudget().SetShare(share) }

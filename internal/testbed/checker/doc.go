@@ -121,5 +121,5 @@
 //     it has expired or lost its last copy, and a gap says so. For a destroyed message the gap may come later.
 //   - A gap is allowed only after a message's last copy was destroyed, after a loss of the store and a node, or 60 s after
 //     the receiver's previous message was sent. load cannot see the copies, so it counts all as destroyed once the store
-//     and a node are lost.
+//     and a node are lost. The last delivery of a call that ends may be a gap too.
 package checker

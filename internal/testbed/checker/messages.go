@@ -194,11 +194,12 @@ func (c *messageCheck) checkOrder() {
 	}
 }
 
-// checkGaps allows a gap only from doubtAt, or if the receiver's previous delivery is beyond the retention.
+// checkGaps allows a gap only from doubtAt, as the last delivery of a call that ends, or if the receiver's previous delivery is beyond the retention.
 func (c *messageCheck) checkGaps(receiver *Subject, doubtAt time.Duration) {
 	previousAt := receiver.Record.History.JoinAckAt
-	for _, delivery := range receiver.Record.Deliveries {
-		if delivery.IsGap && delivery.At < doubtAt && delivery.At-previousAt < messageRetention {
+	for position, delivery := range receiver.Record.Deliveries {
+		endsCall := position == len(receiver.Record.Deliveries)-1 && !receiver.isPresentAtEnd && delivery.At >= receiver.Record.EndAt-maxSettledLag
+		if delivery.IsGap && !endsCall && delivery.At < doubtAt && delivery.At-previousAt < messageRetention {
 			c.addViolation(receiver, delivery.At, "was told of a gap, although every message since %s must be stored", formatTime(previousAt))
 			return
 		}

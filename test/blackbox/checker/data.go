@@ -81,6 +81,22 @@ func (c *checker) mayLoseData(start, end time.Duration) bool {
 	})
 }
 
+// startsWithOwnLeave reports whether the session learns of its leave from position on, before any data message.
+func (s *session) startsWithOwnLeave(position int) bool {
+	isOwnLeave := func(change record.Change) bool { return change.Kind == "leave" && change.Member.ID == s.memberID }
+	for _, event := range s.events[position:] {
+		switch message := event.Received; {
+		case message == nil:
+		case message.Data != nil:
+			return false
+		case message.Error != nil && message.Error.Code == "left",
+			message.Roster != nil && slices.ContainsFunc(message.Roster.Changes, isOwnLeave):
+			return true
+		}
+	}
+	return false
+}
+
 // checkDeliveries: a member gets the messages for it unchanged, once and in order, and none from before its join or admission.
 func (r *room) checkDeliveries(s *session) {
 	var latestIndex uint64
@@ -89,11 +105,11 @@ func (r *room) checkDeliveries(s *session) {
 	var deliveries []*record.Event
 	deliveryTimes, latestSendTimes := map[*message]time.Duration{}, map[*session]time.Duration{}
 	deliveryConnections := map[*message]int64{}
-	for _, event := range s.events {
+	for position, event := range s.events {
 		if event.Received != nil && event.Received.DataGap != nil {
 			// A client that was offline learns of the loss late.
 			startTime := max(s.startTime, min(latestTime, event.Time-convergenceTime))
-			r.expect(DataGapCause, event.Time, r.mayLoseData(startTime, event.Time), "%s got a gap", s)
+			r.expect(DataGapCause, event.Time, r.mayLoseData(startTime, event.Time) || s.startsWithOwnLeave(position+1), "%s got a gap", s)
 			gapTimes, latestIndex = append(gapTimes, event.Time), 0
 		}
 		if event.Received == nil || event.Received.Data == nil {
