@@ -69,7 +69,9 @@ func TestNodesShareTheBudgetByDemand(t *testing.T) {
 		timer.Stop()
 		timeout := time.Second
 		if isByteLimited {
-			timeout = time.Duration(sentCount*datalog.GetSize(&protocol.Data{Text: test.text})) * time.Second / byteRate
+			for _, sender := range senders {
+				timeout += time.Duration(sender.GetPendingCount()*datalog.GetSize(&protocol.Data{Text: test.text})) * time.Second / (byteRate * 0.9)
+			}
 		}
 		c.WaitUntil(timeout, "every message is echoed", func() bool {
 			return !slices.ContainsFunc(senders, func(sender *client) bool { return sender.GetPendingCount() > 0 })
@@ -79,15 +81,16 @@ func TestNodesShareTheBudgetByDemand(t *testing.T) {
 }
 
 // startRoomBeyondBudget returns a room's clients and its texts, which have waited for the budget. The last client is offline.
+// The budget needs 12 s for the texts, which is longer than any caller waits after a loss of the store.
 func startRoomBeyondBudget(t *testing.T, nodeCount int) (c *cluster, clients []*client, texts []string) {
-	c = controltest.New(t, controltest.Options{NodeCount: nodeCount, DataRates: datalog.Rates{BytesPerSecond: 100_000}})
+	c = controltest.New(t, controltest.Options{NodeCount: nodeCount, DataRates: datalog.Rates{BytesPerSecond: 20_000}})
 	clients = c.StartRoom(room, 3)
 	clients[2].IsOffline = true
 	texts = sendNumberedData(c, clients[0], largestText[:8000], 30, 10*time.Millisecond)
 	if clients[0].GetPendingCount() == 0 {
 		t.Fatal("every message has its echo, expected some that wait for the budget")
 	}
-	waitForDataCount(c, 4*time.Second, len(texts), clients[:2]...)
+	waitForDataCount(c, 14*time.Second, len(texts), clients[:2]...)
 	return c, clients, texts
 }
 

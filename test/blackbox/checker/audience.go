@@ -98,4 +98,13 @@ func (h *history) checkSettledView(event *record.Event, s *session, actual *view
 		}
 	}
 	h.expect(AudienceView, event.Time, hasMembers && hasCounts, "%s stays at %+v, which no version from %d has", s, actual, minVersion)
+	// The members do not show a missing change of the room's state.
+	var roomVersion uint64
+	for version, change := range h.changes {
+		if change.Room.Version != 0 && version <= minVersion {
+			roomVersion = max(roomVersion, version)
+		}
+	}
+	h.expect(RosterFreshness, event.Time, actual.version >= roomVersion, "%s stays at version %d, expected the room's state of %d",
+		s, actual.version, roomVersion)
 }

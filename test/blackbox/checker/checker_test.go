@@ -86,6 +86,15 @@ func findAnswer(all events, isRequest func(*record.ClientMessage) bool, isMatch 
 	})
 }
 
+// dropResidentAfterRestore changes the wipe into a restore, and then tells a member of the backup that it has left with reason.
+func dropResidentAfterRestore(reason string) func(events) {
+	return func(all events) {
+		findLast(all, func(event *record.Event) bool { return event.Fault != nil }).Fault.Loss = record.LossSinceBackup
+		deliveries := listDeliveries(all)
+		deliveries[len(deliveries)-1].Received = &record.ServerMessage{Error: &record.Error{Code: "left", LeaveReason: reason}}
+	}
+}
+
 type alteration struct {
 	name     string
 	expected checker.Promise
@@ -122,6 +131,8 @@ var alterations = []alteration{
 	{"a member is dropped", checker.LeaveCause, func(all events) {
 		findLast(all, hasError("left", "requested")).Received.Error.LeaveReason = "timeout"
 	}},
+	{"a member times out just after a restore", checker.LeaveCause, dropResidentAfterRestore("timeout")},
+	{"a restore loses a member of its backup", checker.LeaveCause, dropResidentAfterRestore("roster-lost")},
 	{"an acknowledged update is not applied", checker.UpdateDurability, func(all events) {
 		isUpdate := func(event *record.Event) bool { return event.Sent != nil && event.Sent.Update != nil }
 		for _, event := range listMatches(all, isUpdate) {

@@ -132,7 +132,7 @@ func (h *history) addChanges(event *record.Event, changes []record.Change) {
 			h.addVersion(event.Time, change.Version)
 			continue
 		}
-		if event.Call == nil && change.Kind == "join" && change.Version != uint64(change.Member.ID) {
+		if h.hasViewers && event.Call == nil && change.Kind == "join" && change.Version != uint64(change.Member.ID) {
 			// Only a host sees an admission as an update.
 			change.Kind = "update"
 		}

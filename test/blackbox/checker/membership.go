@@ -64,6 +64,9 @@ func (h *history) checkDurability() {
 	}
 }
 
+// memberTimeout is how long the servers keep a member without a connection.
+const memberTimeout = 30 * time.Second
+
 var leaveReasons = []string{"requested", "removed", "room-ended", "replaced", "timeout"}
 
 func (h *history) findLeaveCause(s *session, instant time.Duration) bool {
@@ -109,8 +112,8 @@ func (h *history) hasLeaveCause(s *session, reason string, instant time.Duration
 			return other != s && other.startTime < instant && other.joinTime > s.startTime
 		})
 	case "timeout":
-		// A restored store refuses the resumes of its members.
-		return s.abandonTime < instant || h.hasRestoreBetween(s.startTime, instant)
+		// A restored store refuses the resumes of its members, and keeps them for memberTimeout.
+		return s.abandonTime < instant || h.hasRestoreBetween(s.startTime, instant-memberTimeout)
 	case "roster-lost":
 		return slices.ContainsFunc(h.faults, func(event *record.Event) bool {
 			fault := event.Fault

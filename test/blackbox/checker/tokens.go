@@ -27,7 +27,10 @@ func (r *room) checkTokenAnswer(s *session, request, answer *record.Event) {
 	refusal, isJoin := getError(answer), request.Sent.Join != nil
 	switch {
 	case refusal != nil && refusal.Code == "token-expired":
-		isExpected := request.Sent.Resume == nil && r.hasLossBetween(request.TokenTime, answer.Time) || r.hasRestoreBetween(s.startTime, answer.Time)
+		isExpected := r.hasLossBetween(request.TokenTime, answer.Time)
+		if request.Sent.Resume != nil {
+			isExpected = r.hasRestoreBetween(s.startTime, answer.Time)
+		}
 		r.expect(TokenValidity, answer.Time, isExpected,
 			"%s got %+v for a token of %s", s, refusal, formatTime(request.TokenTime))
 	case refusal != nil && refusal.Code == "invalid-token":
