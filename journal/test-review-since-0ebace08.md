@@ -1,6 +1,6 @@
 # Review of the tests that changed since 0ebace08
 
-By a reviewer (a model), who wrote none of the changes. It covers each removed or changed line of the tests, scenarios, checkers and harnesses up to LAST_COMMIT, and the `replaced-tests-*.md` lists of that period.
+By a reviewer (a model), who wrote none of the changes. It covers each removed or changed line of the tests, scenarios, checkers and harnesses up to 57b04a5a, and the `replaced-tests-*.md` lists of that period.
 A verdict comes from reading unless it names a run. No scenario file changed, and no existing test got an expected-failure marker.
 
 ## Strictness that was lost, and is restored
@@ -35,6 +35,7 @@ So this test does not fix the timeout at 900 ms, and did not before. `protocol/t
 | One gap and reset where a room loses a holder with the store | The counts are exact, and the texts are still compared. The two checkers allow it in every room after such a loss, so only the tests of `control` require none in a room that kept its holders. |
 | `awaitsBudget`, and the larger budgets and timeout of the other data tests | Senders now wait by design. While a room has a backlog, that excuse also hides one starved sender. |
 | The black-box checker's replay on a second connection | It covers only a resume that was sent before the first delivery. |
+| Both checkers allow a gap as the last delivery before a member's own leave. | It excuses no missing message. They do not check that one is missing, so only tests such as `TestMemberThatResumesAfterTheEndIsToldOfMissedMessages` find a false gap there. |
 | The black-box checker's gap `no-notice` | It has no bound, like `lost` and `interruption`. |
 | `accept-earlier-tokens` in the tests of a restore | The black-box run does not use it. So it no longer covers a resume after a restore, and has few residents for up to 30 s after one. |
 | The rest of the lists for admission, data, recording, standbys, the nonce and bitrate checks, and the mesh version | As the lists say |
