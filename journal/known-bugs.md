@@ -1,0 +1,56 @@
+# The known bugs of commit 0ebace08
+
+Independent testers (models) found these in unchanged processes. K1 to K65 come from the documents, the journal and the tests of that commit. Each fixed bug has an entry in [bugs/](bugs). The [README](../README.md#known-issues) and [known issues](../docs/known-issues.md) describe the open ones.
+
+"Fixed" means that a regression test exists, and that the tester's script, if there was one, passes.
+
+## By kind
+
+| Kind | Fixed | Open |
+|---|---|---|
+| Tokens | Return tokens that revive others; invitations of removed hosts (K6) and of second holders; revocations across an end, a restore or a new store (K21); admissions without expiry; removed keys | One host's secrets open the cluster (K10): not tried |
+| A meeting's end | Rosters, locks and promotions that pass to the next meeting; `end` of an empty room | |
+| Mutes | `mute-all` that misses a member, mutes later speakers or stays pending; `block-all` | A modified client's false acknowledgement (K19): not tried |
+| False replies | Refused commands that take effect; answers before enforcement; the SDKs' false results; `no-recorder` (K7); delayed requests with a key (K14) | Two kinds of repetition after a refusal |
+| Privacy | Waiting guests' names (K9); message texts on disk and in compressed traffic (K22) | Names in compressed traffic (K22); SRTP replays (K20): not tried |
+| Limits and text | The rate of commands; refusals below a limit; control characters | |
+| Messages and rosters | Confirmed messages lost with their nodes (K1); losses without a gap (K2); wrong rosters; repetitions (K17); needless resets (K18); missing echoes | An outdated last disk (K3): [the attempt](tombstones.md) failed. An unwitnessed rollback (K16): not tried |
+| Webhooks | Retries that end after 5 minutes (K4) | A rolling restart before a loss of the store (K4): not tried |
+| Recordings | Recordings that end with their recorder; missing media without a gap; early sound; media from outside (K8); `compose`; false gaps and clicks | A screen that is idle at the start |
+| Call records | False causes; halved loss | Understated stalls and the time before a takeover (K23): [the attempt](call-record-accuracy.md) failed |
+| Feedback loops | Healthy nodes that give up their rooms (K24); replaced and dropped standbys (K27, K28, K47); refusals beside a paused node (K46). K24, K27 and K28 are proven only in simulation and on one machine. | The default admission limit (K29); hanging joins in a partition (K31) |
+| Unbounded work | Logs kept for a revocation; polling; refused transactions; the list of rooms | |
+| Connections | Stale DTLS flights (K33); one gateway that inherits all clients (K30); sessions lost to a client's own outage (K35); the checker's delayed packets (K41) | |
+| Sections | A move to a node without the relay; quiet long packets | A broken path between sections; the relay's egress (K32) |
+| Procedures | `retire --zone`; drained regions and nodes | Joins that wait for an absent node (K25); a store that waits for an absent member (K26); moving every store member; readiness without a store |
+| Media | Disabled tracks; blocked autoplay; constraints; `keepNames` | Idle screens (K48); a tile's other source (K12); promises 3 and 4 (K34, K36 to K40, K42 to K45, K49) |
+| Departed members | | K11: not tried |
+| Pages and the example | Nearly all | Those under [Features](../docs/known-issues.md#features) |
+| Tests | The flaky recovery test (K51); the test that passed by its seed (K55) | K63 is [traced](bugs/sharp-stream-behind-fallback-is-never-shown.md). The eased tests and checkers (K52 to K54, K56 to K62) and the marker that cannot fail (K64) are unchanged. |
+
+K5, K13 and K15 cannot be fixed, short of refusing earlier SDKs. K65 was no bug. The list that K50 found incomplete is rewritten.
+
+## Found since
+
+| Tested | Finds | State |
+|---|---|---|
+| Commit 0ebace08: the core, the clients and connectors, the operators' tools | 17 | Fixed, except a join that is repeated after its room's log has expired |
+| The fixes of tokens, meetings and commands | 12 | 10 fixed. Two are stated limits: a `send-data` key in a room that was empty, and invited guests with the previous SDK. |
+| The fixes of messages and recordings | 5 | Fixed |
+| The fixes of feedback loops and SDKs | 3, all regressions | Fixed |
+
+No tester has tried the fixes of the last three rows yet.
+
+## Leads
+
+Each was seen once, or only read.
+
+- After `remove` answered `not-found`, that identity's token joined.
+- An end can overtake its sender's own messages beyond the SDKs' window of 24 KiB.
+- A restore can revive a recording that was stopped after the backup. A recorder with a hung disk is untested.
+- A gateway of 0ebace08 that the store has excluded stays ready.
+- A failed path probe excludes a healthy node for 2 minutes. Exhausted reserved epochs block a standby's repair.
+- A fault of only the inbound MTU moved no room.
+- When a node with 4,100 rooms paused, both standbys took nearly every room.
+- The copy of a roster to a future standby is not paged, and traffic from a node to a gateway has no window.
+- A probe can raise the estimate 13% above the link. The resulting stall fails `TestLinkJustUnderTheNextLayerRarelySwitchesOrStalls` for about one seed in 50.
