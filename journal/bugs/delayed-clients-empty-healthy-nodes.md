@@ -8,4 +8,4 @@
 
 **Fix.** The response to the oldest check validates a pair. The owner gets twice the time that the standby took, and a handshake three times that of its checks before it suggests a wrong MTU. A finding starts with a [trial](../trial-moves.md).
 
-**Test.** `TestSlowClientWithTwoAddressesReachesAnOwnerAsSoonAsAStandby`, `TestOwnerGetsLongerForAClientThatWasSlowToReachAStandby`, `TestHandshakeOfASlowClientIsNotStalled` and `TestFaultThatMovesWithItsClientsCostsEachNodeOneTrial`.
+**Test.** `TestSlowClientWithTwoAddressesReachesAnOwnerAsSoonAsAStandby`, `TestOwnerGetsLongerForAClientThatWasSlowToReachAStandby`, `TestHandshakeOfASlowClientIsNotStalled` and `TestFaultThatMovesWithItsClientsCostsEachNodeTwoTrials`.

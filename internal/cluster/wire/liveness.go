@@ -85,7 +85,7 @@ type Load struct {
 	// IsStoreUnreachable means that the node's transactions keep failing, and IsStoreIsolated that its peers' succeed meanwhile.
 	IsStoreUnreachable bool `json:"storeUnreachable"`
 	IsStoreIsolated    bool `json:"-"`
-	// IsStoreUnstable means that some recent transaction of the node has failed or been slow.
+	// IsStoreUnstable means that the node's transactions have failed or been slow for much of the recent time.
 	IsStoreUnstable bool `json:"-"`
 	// StoreReplyAge is the time since the store last replied to the node, or 0 if it never has.
 	StoreReplyAge time.Duration `json:"-"`

@@ -35,6 +35,8 @@ const (
 	TrialInconclusive TrialOutcome = iota
 	TrialHelped
 	TrialFailed
+	// TrialTooSlow means that the members answer the new owner, and their handshakes have not ended in time.
+	TrialTooSlow
 )
 
 // TrialResult goes to the room's previous owner.

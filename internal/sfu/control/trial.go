@@ -49,7 +49,11 @@ func (r *ownedRoom) judgeTrial(trial *wire.Trial, done func(wire.TrialOutcome)) 
 		done(wire.TrialInconclusive)
 	default:
 		r.media.CountRecovered(trial, func(counts section.RecoveryCounts) {
-			done(getOutcome(2*counts.RecoveredCount > counts.PresentCount, counts.PresentCount > 0))
+			outcome := getOutcome(2*counts.RecoveredCount > counts.PresentCount, counts.PresentCount > 0)
+			if outcome == wire.TrialFailed && 2*(counts.RecoveredCount+counts.ConnectingCount) > counts.PresentCount {
+				outcome = wire.TrialTooSlow
+			}
+			done(outcome)
 		})
 	}
 }

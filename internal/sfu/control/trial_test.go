@@ -26,7 +26,7 @@ func countMoves(c *cluster) map[string]int {
 }
 
 // The clients seem to reach the standbys better, at whichever node owns their room.
-func TestFaultThatMovesWithItsClientsCostsEachNodeOneTrial(t *testing.T) {
+func TestFaultThatMovesWithItsClientsCostsEachNodeTwoTrials(t *testing.T) {
 	t.Parallel()
 	c := controltest.New(t, controltest.Options{NodeCount: 4})
 	unaffected := startPairs(c, "call-", 28)
@@ -40,8 +40,8 @@ func TestFaultThatMovesWithItsClientsCostsEachNodeOneTrial(t *testing.T) {
 		member.Start()
 	}
 	checkReadinessHolds(t, c, 20*time.Second, true, c.Nodes...)
-	if len(moveCounts) == 0 || len(moveCounts) > len(c.Nodes) {
-		t.Errorf("moved rooms after 20 s: %v, expected 1 to %d", moveCounts, len(c.Nodes))
+	if len(moveCounts) == 0 || len(moveCounts) > 2*len(c.Nodes) {
+		t.Errorf("moved rooms after 20 s: %v, expected 1 to %d", moveCounts, 2*len(c.Nodes))
 	}
 	checkReadinessHolds(t, c, 2*time.Minute, true, c.Nodes...)
 	for name := range moveCounts {
@@ -87,4 +87,37 @@ func TestSlowStoreMovesNoCall(t *testing.T) {
 		}
 	}
 	checkSessionCount(t, clients, 1)
+}
+
+func TestNodeWithoutStoreGivesUpItsRoomsWhileTheStoreStallsBriefly(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{})
+	c.StartRoom(room, 2)
+	owner, _ := c.GetRoles(room)
+	// The store stalls for 1.2 s in every 8 s.
+	c.GetStoreDelay = func(*process, store.Transaction) time.Duration {
+		return max(0, 1200*time.Millisecond-time.Duration(c.Loop.Now())%(8*time.Second))
+	}
+	index := 0
+	c.Loop.RunEvery(200*time.Millisecond, func() {
+		index++
+		c.NewClient(fmt.Sprint("meeting-", index)).Start()
+	})
+	c.Loop.RunFor(10 * time.Second)
+	owner.IsStoreBlocked = true
+	latecomer := c.NewClient(room).Start()
+	c.WaitUntil(10*time.Second, "the join commits", func() bool { return latecomer.MemberID != 0 })
+}
+
+func TestOneRoomThatDoesNotRecoverRefutesNoRealFault(t *testing.T) {
+	t.Parallel()
+	c, _ := startThreeZonesWithPairs(t)
+	faulty := c.Nodes[0]
+	for index, owned := range faulty.Node.GetStatus().OwnedRooms {
+		member := c.NewClient(owned.Name)
+		member.IgnoresOwner = index == 0
+		faulty.BlockedClients = append(faulty.BlockedClients, member.Start())
+		c.Loop.RunAfter(5*time.Second, member.RequestRejoin)
+	}
+	waitForMedia(t, c, 12*time.Second, faulty.BlockedClients[1:])
 }

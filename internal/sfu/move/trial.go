@@ -17,6 +17,9 @@ const (
 	resultTimeout = TrialTimeout + time.Second
 	// trialIncrement is added to the limit for each move that helps, so each round moves four times as many rooms.
 	trialIncrement = 3
+	// One room may have a bad link beside a real fault. So a suspicion is refuted only at maxDoubt, to which a
+	// failed trial adds failureDoubt, and one that is only too slow adds 1.
+	maxDoubt, failureDoubt = 4, 2
 	// trialLimitLifetime after the latest result, the limit returns to one room.
 	trialLimitLifetime = time.Minute
 	// The pause after a refuted suspicion doubles from minTrialPause to maxTrialPause. It is how long a real fault
@@ -30,8 +33,10 @@ const (
 type trialSeries struct {
 	// pendingCount trials have no result yet. extraCount more than one may be pending.
 	pendingCount, extraCount int
-	resultTime, resumeTime   eventloop.Time
-	pause                    time.Duration
+	// doubt is from the trials since the latest success.
+	doubt                  int
+	resultTime, resumeTime eventloop.Time
+	pause                  time.Duration
 }
 
 // awaitedTrial is a room that has been handed over as a trial.
@@ -43,7 +48,7 @@ type awaitedTrial struct {
 func (p *Planner) getSeries(fault wire.Fault) *trialSeries {
 	series := &p.trials[fault]
 	if p.Loop.Now().Sub(series.resultTime) > trialLimitLifetime {
-		series.extraCount = 0
+		series.extraCount, series.doubt = 0, 0
 	}
 	return series
 }
@@ -54,9 +59,10 @@ func (p *Planner) IsConfirmed(fault wire.Fault) bool { return p.getSeries(fault)
 // IsRefuted reports whether they have not, so that no room moves for fault at present.
 func (p *Planner) IsRefuted(fault wire.Fault) bool { return p.Loop.Now() < p.trials[fault].resumeTime }
 
-// IsOnTrial reports whether the first move for fault awaits its result.
+// IsOnTrial reports whether rooms have moved for fault, and none is known to have recovered.
 func (p *Planner) IsOnTrial(fault wire.Fault) bool {
-	return p.trials[fault].pendingCount > 0 && !p.IsConfirmed(fault)
+	series := p.getSeries(fault)
+	return series.pendingCount+series.doubt > 0 && !p.IsConfirmed(fault)
 }
 
 // StartTrial moves the room away from a suspected fault of this node, if the results so far allow one more.
@@ -111,16 +117,21 @@ func (p *Planner) HandleTrialResult(result *wire.TrialResult) {
 	case result.Outcome == wire.TrialInconclusive || p.IsRefuted(awaited.fault):
 		return
 	case result.Outcome == wire.TrialHelped:
-		series.extraCount += trialIncrement
+		series.extraCount, series.doubt = series.extraCount+trialIncrement, 0
 	case series.extraCount > 0:
 		series.extraCount /= 2
+	case result.Outcome == wire.TrialTooSlow:
+		series.doubt++
 	default:
-		if now.Sub(series.resumeTime) > maxTrialPause {
-			series.pause = 0
-		}
-		series.pause = min(max(2*series.pause, minTrialPause), maxTrialPause)
-		series.resumeTime = now.Add(series.pause)
-		p.Logger.Warn("a room is no better at another node, so this one keeps its other rooms", "room", result.Room, "duration", series.pause)
+		series.doubt += failureDoubt
 	}
-	series.resultTime = now
+	if series.resultTime = now; series.doubt < maxDoubt {
+		return
+	}
+	if now.Sub(series.resumeTime) > maxTrialPause {
+		series.pause = 0
+	}
+	series.pause = min(max(2*series.pause, minTrialPause), maxTrialPause)
+	series.resumeTime, series.doubt = now.Add(series.pause), 0
+	p.Logger.Warn("moved rooms are no better at other nodes, so this one keeps the rest", "room", result.Room, "duration", series.pause)
 }

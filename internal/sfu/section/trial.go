@@ -43,7 +43,8 @@ func (s *Section) sampleMembers(isMatch func(*Member) bool) (ids []protocol.Memb
 func (s *Section) HasAttachedMember() bool { return s.hasMember((*Member).isAttached) }
 
 // RecoveryCounts describes the members of a wire.Trial that have not left.
-type RecoveryCounts struct{ PresentCount, RecoveredCount int }
+// ConnectingCount of them answer, and have not completed their handshake.
+type RecoveryCounts struct{ PresentCount, RecoveredCount, ConnectingCount int }
 
 // CountRecovered finds how many members of trial exchange media with this node, without its fault.
 func (s *Section) CountRecovered(trial *wire.Trial, done func(RecoveryCounts)) {
@@ -61,6 +62,8 @@ func (s *Section) CountRecovered(trial *wire.Trial, done func(RecoveryCounts)) {
 		}
 		counts.PresentCount++
 		switch {
+		case m.IsConnected() && m.state.Session.Replica == nil:
+			counts.ConnectingCount++
 		case !m.hasWorkingSession():
 		case trial.Fault != wire.FaultLoss:
 			counts.RecoveredCount++

@@ -90,8 +90,8 @@ func (s *Access) TakeOutageDuration() time.Duration {
 // IsFailing reports whether the latest transaction has failed.
 func (s *Access) IsFailing() bool { return s.path.failureStartTime != 0 }
 
-// IsUnstable reports whether some recent transaction has failed or been slow.
-func (s *Access) IsUnstable() bool { return s.path.config.Loop.Now() < s.path.stableTime }
+// IsUnstable reports whether transactions have failed or been slow for much of the recent time.
+func (s *Access) IsUnstable() bool { return s.path.isUnstable() }
 
 // IsIsolated reports whether the store serves other nodes, and not this one.
 func (s *Access) IsIsolated() bool { return s.path.isIsolated }

@@ -1,6 +1,7 @@
 package storeaccess
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -18,9 +19,11 @@ const (
 	// storeIsolationTimeout is how long a peer must have reached the store while this node has not. It exceeds the
 	// difference in their reconnection times after an outage. A longer one delays the joins to this node's rooms.
 	storeIsolationTimeout = 3 * time.Second
-	// stablePeriod is how long that peer must have had no failure, and no reply later than slowReplyDelay.
-	// A slow store fails a series of one node's transactions by chance.
-	stablePeriod, slowReplyDelay = 10 * time.Second, time.Second
+	// A slow store fails a series of one node's transactions by chance. So that peer must not have spent over
+	// maxStalledShare of about the last stallMemory on failures, and on replies later than slowReplyDelay.
+	maxStalledShare, stallMemory, slowReplyDelay = 0.3, 10 * time.Second, time.Second
+	// longIsolationTimeout replaces storeIsolationTimeout while every peer has.
+	longIsolationTimeout = 30 * time.Second
 )
 
 // storePath observes the node's transactions, to tell a fault of its own path to the store from an outage.
@@ -29,8 +32,9 @@ type storePath struct {
 	config *Config
 	// failureStartTime is that of the first failure since the latest reply, or 0.
 	failureStartTime, replyTime eventloop.Time
-	// stableTime is stablePeriod after the latest failure or slow reply.
-	stableTime eventloop.Time
+	// stalledShare was the share of the recent time with a failing or slow transaction at stallEndTime, on the running clock.
+	stalledShare float64
+	stallEndTime eventloop.RunningTime
 	// peerProofTime is when, on the monitor's running clock, a peer was first seen to reach the store since
 	// failureStartTime, or 0.
 	peerProofTime eventloop.RunningTime
@@ -43,7 +47,7 @@ func (p *storePath) Execute(transaction store.Transaction, done func(store.Resul
 	p.Store.Execute(transaction, func(result store.Result, err error) {
 		now := p.config.Loop.Now()
 		if err != nil || p.config.Monitor.GetRunningTime().Sub(requestTime) > slowReplyDelay {
-			p.stableTime = now.Add(stablePeriod)
+			p.recordStall(requestTime)
 		}
 		if err == nil {
 			if p.isIsolated {
@@ -57,10 +61,23 @@ func (p *storePath) Execute(transaction store.Transaction, done func(store.Resul
 	})
 }
 
+// recordStall counts the time since requestTime, except where it overlaps an earlier stall.
+func (p *storePath) recordStall(requestTime eventloop.RunningTime) {
+	now := p.config.Monitor.GetRunningTime()
+	p.stalledShare = min(p.getStalledShare()+now.Sub(max(requestTime, p.stallEndTime)).Seconds()/stallMemory.Seconds(), 1)
+	p.stallEndTime = now
+}
+
+func (p *storePath) getStalledShare() float64 {
+	return p.stalledShare * math.Exp(-p.config.Monitor.GetRunningTime().Sub(p.stallEndTime).Seconds()/stallMemory.Seconds())
+}
+
+func (p *storePath) isUnstable() bool { return p.getStalledShare() > maxStalledShare }
+
 func (p *storePath) reportLoad(load *wire.Load) {
 	now := p.config.Loop.Now()
 	load.IsStoreUnreachable = p.failureStartTime != 0 && now.Sub(p.failureStartTime) > storeFailureTimeout
-	load.IsStoreIsolated, load.IsStoreUnstable = p.isIsolated, now < p.stableTime
+	load.IsStoreIsolated, load.IsStoreUnstable = p.isIsolated, p.isUnstable()
 	if p.replyTime != 0 {
 		load.StoreReplyAge = max(1, now.Sub(p.replyTime))
 	}
@@ -89,9 +106,10 @@ func newProbeRead() store.Transaction {
 }
 
 // hasReachedStore reports whether peer could own a room, has had a reply from the store since this node's
-// failures began, and has had no recent failure.
+// failures began, and finds the store mostly prompt.
 func (p *storePath) hasReachedStore(peer *liveness.Peer) bool {
 	load := peer.Load
-	return peer.IsUp(detector.StandbyTimeout) && !load.IsDraining && !load.IsStoreUnreachable && !load.IsStoreUnstable &&
+	return peer.IsUp(detector.StandbyTimeout) && !load.IsDraining && !load.IsStoreUnreachable &&
+		(!load.IsStoreUnstable || p.config.Loop.Now().Sub(p.failureStartTime) >= longIsolationTimeout) &&
 		load.StoreReplyAge != 0 && peer.AnsweredTime.Add(-load.StoreReplyAge) > p.failureStartTime
 }
