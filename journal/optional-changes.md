@@ -58,7 +58,7 @@ Three regions had 900 members in calls, and a surge of 1,800. The limit was 110 
 | Fault | Result |
 |---|---|
 | None | No far standby is dropped, and no room moves |
-| A third of the new clients answer only standbys | One trial for each node, and no earlier call moves |
+| A third of the new clients answer only standbys | One trial for each node, when one failure was enough, and no earlier call moves |
 | Store delays of up to 2 s, or 500 kbps between nodes | No earlier call moves or rejoins |
 | 500 ms more each way between nodes | 2,210 drops in 10 s at first, since the peers never returned from a silence. None, once mostly late replies count too. |
 | A region is lost and returns | The rooms are back in 10 s, and the changes end 30 s later |

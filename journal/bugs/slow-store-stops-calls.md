@@ -6,6 +6,6 @@
 
 **Cause.** One reply to any peer proved a node's isolation. An isolated node handed rooms over during an appointment, whose write then dropped the new owner's grant.
 
-**Fix.** The peer must have had no failure or slow reply for 10 s, and the moves are [trials](../trial-moves.md). A handover neither goes to a standby that a pending appointment drops, nor passes one on.
+**Fix.** The peer must have found the store mostly prompt, and the moves are [trials](../trial-moves.md). A handover neither goes to a standby that a pending appointment drops, nor passes one on.
 
 **Test.** `TestSlowStoreMovesNoCall` and `TestStandbyThatAPendingAppointmentDropsIsNoMoveTarget`.

@@ -20,7 +20,8 @@ func (n *Node) startReplication() {
 		RequireNodes:    func(count int) { n.registry.RequireNodes(count) },
 		GetArchivedCopy: n.archive.GetCopy, HasStoreFailed: n.store.HasRecentlyFailed, IsUnserved: n.isUnserved,
 		WasStoreLate: n.store.WasRecentlyLate, ProbeStore: n.store.ReadProbeKey,
-		HasNoInput: func() bool { return n.cluster.HasNoInput() },
+		IsRelayUnreachable: func(address string) bool { return n.spread.Prober.IsUnreachable(address) },
+		HasNoInput:         func() bool { return n.cluster.HasNoInput() },
 	})
 	n.payloads = replication.NewPayloads(n.peers, n.isRoomHeld)
 }
