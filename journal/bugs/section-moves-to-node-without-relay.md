@@ -6,6 +6,6 @@
 
 **Cause.** Only the opening of a section consulted the relay's probes. The choice of standbys did not.
 
-**Fix.** A peer in the owner's region whose relay fails ranks like one with a media fault, if the relay to another works. A far standby is not checked, and a section whose relay fails later still stays.
+**Fix.** In a room that spans nodes, a standby whose relay fails leaves takeovers and moves to the other one. A section whose own relay fails later still stays. Ranking such peers last was not enough, since a region may have no other.
 
 **Test.** `TestSectionLeavesACrashedOwnerForANodeWithAWorkingRelay`.

@@ -8,8 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
+	"github.com/curvato/steadycall/protocol"
 )
 
 // observeFarDrops fails the test when an owner releases a running standby of another region.
@@ -184,4 +186,22 @@ func TestCrashAmongManyDistantGatewaysKeepsRoomsInTheirRegion(t *testing.T) {
 			t.Errorf("room %s has %d owners 50 ms after the crash, expected 1 in its region", name, len(owners))
 		}
 	}
+}
+
+func TestFarStandbyReturnsWhileTheStoreStallsBriefly(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{Regions: []string{"us", "eu"}, NodeCount: 6, RegionRoundTrips: regionRoundTrips})
+	farNodes := c.ListRegionProcesses("eu")[:3]
+	for _, node := range farNodes {
+		node.Kill()
+	}
+	member := joinFromRegions(c, room, "us", "us")[0]
+	// The store stalls for 1.2 s in every 5 s.
+	c.GetStoreDelay = func(*process, store.Transaction) time.Duration {
+		return max(0, 1200*time.Millisecond-time.Duration(c.Loop.Now())%(5*time.Second))
+	}
+	c.Loop.RunEvery(200*time.Millisecond, func() { member.Publish(protocol.Publishing{Screen: member.RosterVersion%2 == 0}) })
+	c.Loop.RunFor(5 * time.Second)
+	farNodes[0].Restart()
+	waitForHolderRegions(c, 15*time.Second, room, "us us eu")
 }

@@ -20,8 +20,7 @@ func (n *Node) startReplication() {
 		RequireNodes:    func(count int) { n.registry.RequireNodes(count) },
 		GetArchivedCopy: n.archive.GetCopy, HasStoreFailed: n.store.HasRecentlyFailed, IsUnserved: n.isUnserved,
 		WasStoreLate: n.store.WasRecentlyLate, ProbeStore: n.store.ReadProbeKey,
-		IsRelayUnreachable: func(address string) bool { return n.spread.Prober.IsUnreachable(address) },
-		HasNoInput:         func() bool { return n.cluster.HasNoInput() },
+		HasNoInput: func() bool { return n.cluster.HasNoInput() },
 	})
 	n.payloads = replication.NewPayloads(n.peers, n.isRoomHeld)
 }
@@ -94,6 +93,10 @@ func (r replicatedRoom) GetMember(id protocol.MemberID) *wire.MemberState {
 	return r.roster.GetState(id)
 }
 func (r replicatedRoom) IterateMembers() iter.Seq[*wire.MemberState] { return r.roster.IterateStates() }
+
+func (r replicatedRoom) LacksRelay(address string) bool {
+	return r.node.spread.Prober.IsUnreachable(address) && (r.hub == nil || r.hub.IsNeeded())
+}
 
 func (r replicatedRoom) GetMove() replication.Move { return r.mover.GetMove() }
 

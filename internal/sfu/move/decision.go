@@ -49,6 +49,8 @@ type changeRule struct {
 	cooldown time.Duration
 	// relievesNode means that the change lowers this node's load, and so does not wait for its backlog to end.
 	relievesNode bool
+	// addsProtection means that the room lacks a standby that it should have, so that a slow store does not delay it.
+	addsProtection bool
 }
 
 var changeRules = [reasonCount]changeRule{
@@ -57,8 +59,8 @@ var changeRules = [reasonCount]changeRule{
 	reasonOverload:       {holdTime: 5 * time.Second, cooldown: detector.MoveCooldown, relievesNode: true},
 	reasonMembersRegion:  {holdTime: 2 * time.Second, cooldown: 10 * time.Second},
 	reasonExcess:         {holdTime: 5 * time.Second, cooldown: maxCooldown},
-	reasonCutOffStandby:  {holdTime: time.Second, cooldown: 10 * time.Second},
-	reasonStandbyRegion:  {holdTime: time.Second, cooldown: 5 * time.Second},
+	reasonCutOffStandby:  {holdTime: time.Second, cooldown: 10 * time.Second, addsProtection: true},
+	reasonStandbyRegion:  {holdTime: time.Second, cooldown: 5 * time.Second, addsProtection: true},
 	reasonStandbyDefect:  {holdTime: 2 * time.Second, cooldown: maxCooldown},
 	reasonStandbyBalance: {holdTime: 3 * time.Second, cooldown: maxCooldown},
 }
@@ -119,7 +121,7 @@ func (r *Room) requestChange(cause reason, start func() bool) (hasStarted bool) 
 		period.startTime = now
 	}
 	period.latestTime = now
-	if !rule.relievesNode {
+	if !rule.relievesNode && !rule.addsProtection {
 		period.startTime = max(period.startTime, p.disturbanceTime)
 	}
 	history := &r.changes.replacements
@@ -149,7 +151,7 @@ func (p *Planner) canAfford(cause reason) bool {
 		dueTime = dueTime.Add(-budgetBurst / 2)
 	}
 	switch {
-	case dueTime > p.Loop.Now() || p.Store.HasRecentlyFailed():
+	case dueTime > p.Loop.Now() || p.Store.IsFailing():
 		return false
 	case cause == reasonRefusal:
 		return true
@@ -161,7 +163,7 @@ func (p *Planner) canAfford(cause reason) bool {
 // observeNode precedes the requests of one Advance.
 func (p *Planner) observeNode() {
 	p.isBusy = p.IsRecovering()
-	if p.HasRecentTakeover() || p.Store.HasRecentlyFailed() || p.Store.IsUnstable() || p.Monitor.IsStalling() {
+	if p.HasRecentTakeover() || p.Store.IsFailing() || p.Store.IsUnstable() || p.Monitor.IsStalling() {
 		p.disturbanceTime = p.Loop.Now()
 	}
 }

@@ -91,9 +91,9 @@ func (c Successors) findBetterFirst(first *Link) (*registry.Node, Reason) {
 		return placement.ScoreStandby(load, s.assignedCounts[0][address]+addedCount, zone == s.config.Self.Zone) +
 			s.regions.ScoreRegion(s.GetRegion(address), false)
 	}
-	bestLoad := s.getRankedLoad(s.config.Monitor.GetPeer(best.Address)).GetSteady()
+	bestLoad := s.config.Monitor.GetPeer(best.Address).Load.GetSteady()
 	bestLoad.Capacity = int(maxSuccessorShare * float64(bestLoad.Capacity))
-	firstScore := getScore(first.Address, first.Zone, -1, s.getRankedLoad(first.Peer))
+	firstScore := getScore(first.Address, first.Zone, -1, first.Peer.Load)
 	bestScore := getScore(best.Address, best.Zone, first.group.source.GetReservedCount(), bestLoad)
 	switch {
 	case placement.HasDefect(firstScore, bestScore):

@@ -27,6 +27,14 @@ func (l *Link) isCutOffFromClients() bool {
 	return !l.CanReachAnyClient() && g.canReachAnyClient()
 }
 
+// isCutOffFromSections reports whether only the other standby could exchange media with the room's other sections.
+func (l *Link) isCutOffFromSections() bool {
+	g := l.group
+	return g.source.LacksRelay(l.Address) && slices.ContainsFunc(g.standbys, func(other *Link) bool {
+		return other.IsLive() && !g.source.LacksRelay(other.Address)
+	})
+}
+
 func (g *Group) canReachAnyClient() bool {
 	return slices.ContainsFunc(g.standbys, func(link *Link) bool { return link.IsLive() && link.CanReachAnyClient() })
 }

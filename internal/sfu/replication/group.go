@@ -44,6 +44,8 @@ type Source interface {
 	NewMessage() *wire.Replication
 	// StartPathProbe has a few clients check node, which reports a success to Peers.HandleProbeSuccess.
 	StartPathProbe(node *registry.Node) (hasStarted bool)
+	// LacksRelay reports whether the room spans nodes, and the relay to the peer at address fails.
+	LacksRelay(address string) bool
 	// NeedsStandbys reports whether any state must outlast this node and the store.
 	NeedsStandbys() bool
 	// HasWaitingRestriction reports whether a mute or a removal waits for the standbys.
@@ -153,7 +155,7 @@ func (g *Group) GetMoveTarget() (fallback *Link) {
 		switch load := &link.Peer.Load; {
 		case !link.IsLive() || link.isBeingDropped() || load.IsDraining || link.Peer.IsDown(detector.SuspicionTimeout):
 		case g.peers.config.IsUnserved() && (!load.HasGateway || load.IsStoreIsolated):
-		case !load.IsStoreIsolated && !load.HasMediaFault && !link.isCutOffFromClients():
+		case !load.IsStoreIsolated && !load.HasMediaFault && !link.isCutOffFromClients() && !link.isCutOffFromSections():
 			return link
 		case fallback == nil:
 			fallback = link

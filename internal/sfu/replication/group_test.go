@@ -36,6 +36,7 @@ func (o *testOwner) GetReservedCount() int                         { return 1 }
 func (o *testOwner) GetMove() replication.Move                     { return replication.Move{} }
 func (o *testOwner) NewMessage() *wire.Replication                 { return &wire.Replication{Room: "room"} }
 func (o *testOwner) StartPathProbe(*registry.Node) bool            { return false }
+func (o *testOwner) LacksRelay(string) bool                        { return false }
 func (o *testOwner) NeedsStandbys() bool                           { return true }
 func (o *testOwner) HasWaitingRestriction() bool                   { return false }
 func (o *testOwner) HasStoredRestriction() bool                    { return false }

@@ -204,7 +204,7 @@ func (l *Link) sendPage(maxBytes int) {
 	message, move := g.source.NewMessage(), g.source.GetMove()
 	message.Standby, message.Sequence, message.IsSnapshot = l.Grant, l.sequence, l.needsSnapshot
 	message.IsFirstRetiring = len(g.standbys) > 1 && g.standbys[0].IsRetiring()
-	message.IsFirstUnready = len(g.standbys) > 1 && g.standbys[0].isUnready
+	message.IsFirstUnready = len(g.standbys) > 1 && (g.standbys[0].isUnready || g.standbys[0].isCutOffFromSections())
 	for _, other := range g.standbys {
 		if other != l && !other.HasFailed() && !other.IsDropped() && (move.Target != l || !other.isBeingDropped()) {
 			message.OtherStandby = new(other.Standby)

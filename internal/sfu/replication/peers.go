@@ -52,8 +52,6 @@ type Config struct {
 	HasStoreFailed, WasStoreLate func() bool
 	// ProbeStore reads any key.
 	ProbeStore func(done func(error))
-	// IsRelayUnreachable, if it is set, reports whether this node and the one at address exchange no datagrams.
-	IsRelayUnreachable func(address string) bool
 	// HasNoInput reports whether this node hears no other process, and IsUnserved whether only others have a gateway.
 	HasNoInput, IsUnserved func() bool
 }
@@ -188,7 +186,7 @@ func (s *Peers) chooseStandby(candidates []*registry.Node, earlier []wire.Standb
 			continue
 		}
 		assignedCount := s.assignedCounts[min(len(earlier), wire.MaxStandbys-1)][candidate.Address]
-		score := placement.ScoreStandby(s.getRankedLoad(peer), assignedCount, isSameZone)
+		score := placement.ScoreStandby(peer.Load, assignedCount, isSameZone)
 		if hasNear && candidate.Region != s.regions.Own {
 			score = placement.ScoreFarStandby(peer.Load, assignedCount)
 		}
@@ -198,18 +196,6 @@ func (s *Peers) chooseStandby(candidates []*registry.Node, earlier []wire.Standb
 		}
 	}
 	return best
-}
-
-// getRankedLoad counts it as a media fault if the relay to a near peer fails, and that to another works.
-// A section that moved there would exchange no media with the others.
-func (s *Peers) getRankedLoad(peer *liveness.Peer) wire.Load {
-	load, isUnreachable := peer.Load, s.config.IsRelayUnreachable
-	if isUnreachable != nil && isUnreachable(peer.Address) && s.IsNear(peer.Address) {
-		load.HasMediaFault = load.HasMediaFault || slices.ContainsFunc(s.candidates, func(other *registry.Node) bool {
-			return s.IsNear(other.Address) && s.canStandBy(other) && !isUnreachable(other.Address)
-		})
-	}
-	return load
 }
 
 func (s *Peers) canStandBy(candidate *registry.Node) bool {
