@@ -21,3 +21,5 @@
 The cluster now carries at most `sfu.data_bytes_per_second`. A room's messages keep one order, so chat waits behind a bulk transfer in its own room. At 4 MiB a room's senders are disconnected and resume, as before.
 
 **A wrong guess.** The existing turns of the rooms seemed fair enough. But a turn took only the tokens of the moment, and so one message. In the search's cluster with 10 KB a second, a room with texts of 20 bytes fell over 20 s behind one with texts of 3,000. A turn now takes up to 32 KiB on credit.
+
+**A leave waits too.** An SDK leaves only after its last echo. Seed 1229 of `search --requests --extended` offers 90 KB a second to a budget of 10, and two members are still listed at its end, 20 s after their `Leave`. The search reports that as a failure to converge.

@@ -27,6 +27,8 @@ type registryPoll struct {
 	// isActive is false once the wait has ended.
 	isActive func() bool
 	logTime  eventloop.Time
+	// skipsInactive means that it awaits only the nodes that are listed.
+	skipsInactive bool
 	// records is from the latest read of the registry.
 	records []*registry.Node
 }
@@ -87,7 +89,11 @@ func (p *registryPoll) pollRegistry(hasRegistry func() bool, endWait func(done f
 	})
 }
 
-func (p *registryPoll) listMissingNodes() []*registry.Node { return ListMissingNodes(p.records, p.id) }
+func (p *registryPoll) listMissingNodes() []*registry.Node {
+	return slices.DeleteFunc(ListMissingNodes(p.records, p.id), func(node *registry.Node) bool {
+		return p.skipsInactive && node.State == registry.StateInactive
+	})
+}
 
 // ListMissingNodes returns the records that the generation id awaits.
 func ListMissingNodes(records []*registry.Node, id string) []*registry.Node {

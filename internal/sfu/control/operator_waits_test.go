@@ -24,7 +24,6 @@ func TestOrderlyStopNeedsNoOperatorIfTheStoreExitsFirst(t *testing.T) {
 
 func TestPowerLossAwaitsNoNodeThatWasLostLongBefore(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Mark(t, "a restart of every process awaits each node that is not retired, however long it has been silent")
 	c := controltest.New(t, controltest.Options{})
 	c.Loop.RunFor(2 * time.Second)
 	c.Nodes[0].Kill()
