@@ -191,6 +191,7 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [The extended search's findings on promise 1](roster-findings-of-the-extended-search.md)
 - [Audit of the tests since 7f5a4ee](test-audit.md)
 - [Review of the tests that changed since 59a92dc7](test-review.md)
+- [Review of the tests that changed since 0ebace08](test-review-since-0ebace08.md)
 - [Tests replaced with the checker's changes](replaced-tests-checker.md)
 - [Tests that changed with the admission check](replaced-tests-admission.md)
 - [Replaced tests: data messages and the room's history](replaced-tests-data.md)

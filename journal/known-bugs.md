@@ -14,7 +14,7 @@ Independent testers (models) found these in unchanged processes. K1 to K65 come 
 | False replies | Refused commands that take effect; answers before enforcement; the SDKs' false results; `no-recorder` (K7); delayed requests with a key (K14) | Two kinds of repetition after a refusal |
 | Privacy | Waiting guests' names (K9); message texts on disk and in compressed traffic (K22) | Names in compressed traffic (K22); SRTP replays (K20): not tried |
 | Limits and text | The rate of commands; refusals below a limit; control characters | |
-| Messages and rosters | Confirmed messages lost with their nodes (K1); losses without a gap (K2); wrong rosters; repetitions (K17); needless resets (K18); missing echoes | An outdated last disk (K3): [the attempt](tombstones.md) failed. An unwitnessed rollback (K16): not tried |
+| Messages and rosters | Confirmed messages lost with their nodes (K1); losses without a gap (K2); wrong rosters; repeated deliveries; needless resets (K18); missing echoes | An outdated last disk (K3): [the attempt](tombstones.md) failed. An unwitnessed rollback (K16): not tried. A message's second index (K17), which the SDKs hide. |
 | Webhooks | Retries that end after 5 minutes (K4) | A rolling restart before a loss of the store (K4): not tried |
 | Recordings | Recordings that end with their recorder; missing media without a gap; early sound; media from outside (K8); `compose`; false gaps and clicks | A screen that is idle at the start |
 | Call records | False causes; halved loss | Understated stalls and the time before a takeover (K23): [the attempt](call-record-accuracy.md) failed |
@@ -22,7 +22,7 @@ Independent testers (models) found these in unchanged processes. K1 to K65 come 
 | Unbounded work | Logs kept for a revocation; polling; refused transactions; the list of rooms | |
 | Connections | Stale DTLS flights (K33); one gateway that inherits all clients (K30); sessions lost to a client's own outage (K35); the checker's delayed packets (K41) | |
 | Sections | A move to a node without the relay; quiet long packets | A broken path between sections; the relay's egress (K32) |
-| Procedures | `retire --zone`; drained regions and nodes | Joins that wait for an absent node (K25); a store that waits for an absent member (K26); moving every store member; readiness without a store |
+| Procedures | `retire --zone`; drained regions and nodes; a node that was lost over a minute before a power loss; an alert for undated tokens | Joins that wait after an orderly stop, or for a node that was just lost (K25); a store that waits for an absent member (K26); moving every store member; readiness without a store |
 | Media | Disabled tracks; blocked autoplay; constraints; `keepNames` | Idle screens (K48); a tile's other source (K12); promises 3 and 4 (K34, K36 to K40, K42 to K45, K49) |
 | Departed members | | K11: not tried |
 | Pages and the example | Nearly all | Those under [Features](../docs/known-issues.md#features) |
@@ -53,4 +53,5 @@ Each was seen once, or only read.
 - A fault of only the inbound MTU moved no room.
 - When a node with 4,100 rooms paused, both standbys took nearly every room.
 - The copy of a roster to a future standby is not paged, and traffic from a node to a gateway has no window.
+- Seed 1339 of `search --requests --extended` misses promise 3, and passes at 0ebace08. Not traced. Of 2,000 schedules with all options, 55 missed it before and 46 after the fixes of the feedback loops.
 - A probe can raise the estimate 13% above the link. The resulting stall fails `TestLinkJustUnderTheNextLayerRarelySwitchesOrStalls` for about one seed in 50.
