@@ -75,3 +75,56 @@ func TestJoinThatIsStagedBeforeALossIsCheckedAtItsCommit(t *testing.T) {
 	}
 	c.WaitUntil(time.Minute, "the entry without a connection times out", func() bool { return len(c.ReadRoster(room).Members) == 1 })
 }
+
+func TestResumeThatARestoreRefusesStaysRefusedAfterAFault(t *testing.T) {
+	for name, applyFault := range map[string]func(*cluster){
+		"store loss":           func(c *cluster) { loseStore(c, memstore.New()) },
+		"store and owner loss": loseStoreWithOwner,
+		"owner pause":          func(c *cluster) { c.ListOwners(room)[0].SetPaused(true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := controltest.New(t, controltest.Options{})
+			member := c.StartRoom(room, 1)[0]
+			restartWithStore(c, saveBackup(t, c))
+			c.Loop.RunFor(time.Second)
+			newcomer := c.NewClient(room).Start()
+			c.Loop.RunFor(4 * time.Second)
+			applyFault(c)
+			for range 1500 {
+				if c.Loop.RunFor(10 * time.Millisecond); member.IsAttached() {
+					t.Fatal("the backup's member has resumed")
+				}
+			}
+			newcomer.Disconnect()
+			c.WaitUntil(2*time.Second, "the member with a later token resumes", newcomer.IsConfirmed)
+		})
+	}
+}
+
+func TestSectionServesNoResumeThatARestoreRefuses(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{NodeCount: 5, SectionSize: 2})
+	var members []*client
+	for range 5 {
+		members = append(members, c.NewClient(room).Start())
+		c.Loop.RunFor(time.Second)
+	}
+	restartWithStore(c, saveBackup(t, c))
+	c.Loop.RunFor(time.Second)
+	c.NewClient(room).Start()
+	c.Loop.RunFor(5 * time.Second)
+	c.ListOwners(room)[0].SetBlockedPeers(c.Gateways[0])
+	var sockets []*controltest.Socket
+	for _, member := range members {
+		socket := c.Dial(c.Gateways[0])
+		socket.Send(protocol.ClientMessage{Resume: &protocol.Resume{ResumeToken: member.ResumeToken, Attempt: 1000, IsMediaSilent: true}})
+		sockets = append(sockets, socket)
+	}
+	c.Loop.RunFor(6 * time.Second)
+	for _, socket := range sockets {
+		if answer := socket.Received[0]; answer.Error == nil {
+			t.Errorf("a resume got %s, expected an error", answer.Encode())
+		}
+	}
+}

@@ -108,6 +108,10 @@ func (m *Member) bindAttachment(a *attachment) {
 		return
 	}
 	m.recordPresence()
+	if m.state.IsFromBackup {
+		m.state.IsFromBackup = false
+		m.MarkChanged(true)
+	}
 	hadQuit := m.state.HasQuit()
 	m.setConnectionClosed(false)
 	if hadQuit {

@@ -144,6 +144,7 @@ func (r *Room) putMember(record *roster.Record) {
 			m.recorder.Start(r.service.config.Node, r.loop.GetWallTime(), !m.hasJoinedThisOwner)
 		}
 		m.state.Attempt = record.JoinAttempt
+		m.state.IsFromBackup = r.service.config.GetGeneration().CheckResume(record.Token) != nil
 	} else if m.state.Record == *record {
 		return
 	}

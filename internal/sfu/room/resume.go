@@ -77,6 +77,8 @@ func (m *Member) checkGeneration(request *wire.Attach) *protocol.Error {
 	if m.needsNewToken && request.Member.ID == 0 {
 		return current.CheckToken(request.Member.Token)
 	}
+	// A further loss of the store starts a generation that does not know of the restore.
+	current.IsRestored = current.IsRestored || m.state.IsFromBackup
 	refusal := current.CheckResume(m.state.Record.Token)
 	if refusal != nil && m.room.loop.Now().Sub(m.room.resumes.claimTime) < restoreRetryPeriod {
 		refusal.RetryAfterMillis = time.Second.Milliseconds()

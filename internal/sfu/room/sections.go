@@ -1,6 +1,7 @@
 package room
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
@@ -43,7 +44,7 @@ func (r *Room) attachToFollower(a *attachment) {
 		m.handleResume(a)
 	default:
 		// The gateway takes no confirmation from a follower, so this needs no commit.
-		if refusal := m.checkAttempt(request); refusal != nil {
+		if refusal := cmp.Or(m.checkGeneration(request), m.checkAttempt(request)); refusal != nil {
 			a.Refuse(refusal)
 		} else if a.chargeUnits(m.state.Record.Identity, wire.CostlyUnits) {
 			m.bindAttachment(a)
