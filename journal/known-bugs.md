@@ -38,8 +38,7 @@ K5, K13 and K15 cannot be fixed, short of refusing earlier SDKs. K65 was no bug.
 | The fixes of tokens, meetings and commands | 12 | 10 fixed. Two are stated limits: a `send-data` key in a room that was empty, and invited guests with the previous SDK. |
 | The fixes of messages and recordings | 5 | Fixed |
 | The fixes of feedback loops and SDKs | 3, all regressions | Fixed |
-
-No tester has tried the fixes of the last three rows yet.
+| The changed tests and checkers | 1 | Fixed, except after three faults within 30 s |
 
 ## Leads
 
@@ -48,6 +47,7 @@ Each was seen once, or only read.
 - After `remove` answered `not-found`, that identity's token joined.
 - An end can overtake its sender's own messages beyond the SDKs' window of 24 KiB.
 - A restore can revive a recording that was stopped after the backup. A recorder with a hung disk is untested.
+- After a restore, a guest of the black-box workload waited 100 s for its admission. Its host probably could not resume.
 - A gateway of 0ebace08 that the store has excluded stays ready.
 - A failed path probe excludes a healthy node for 2 minutes. Exhausted reserved epochs block a standby's repair.
 - A fault of only the inbound MTU moved no room.
