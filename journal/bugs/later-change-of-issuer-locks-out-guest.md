@@ -6,6 +6,6 @@
 
 **Cause.** Every override of a demoted host, and every repeated removal, moved the version at which its invitations became void.
 
-**Fix.** Only the loss of the right moves it.
+**Fix.** Only a new demotion moves it. The first fix required that the member had the right at that moment. Another tester (a model) showed that a host who had joined again with an ordinary token then kept its invitations.
 
-**Tests.** `TestLaterActionOnAFormerIssuerLetsItsGuestReload`.
+**Tests.** `TestLaterActionOnAFormerIssuerLetsItsGuestReload`, `TestDemotionVoidsTheInvitationsOfAHostThatHasJoinedAgainWithoutTheRight`.

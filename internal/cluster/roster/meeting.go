@@ -119,9 +119,10 @@ func (w *Writer) GetOverride(identity string, startVersion uint64) Override {
 
 // StageOverride replaces that of identity, and sets its Serial and Version. It commits no later than the next staged change.
 func (w *Writer) StageOverride(identity string, override Override) {
+	wasDemoted := w.GetOverride(identity, w.Staged.GetMeeting().StartVersion).DemotedRights.IsHost
 	override.Serial, override.Version = w.getRemoval(newOverrideKey(identity)).Override.Serial+1, w.Staged.version
 	removal := Removal{Identity: identity, Expiry: w.Clock.GetUpperBound().Add(OverrideLifetime), Override: override}
-	if present := w.Staged.GetMember(w.Staged.FindIdentity(identity)); override.DemotedRights.IsHost && present != nil && present.Rights.IsHost {
+	if override.DemotedRights.IsHost && !wasDemoted {
 		removal.LastInvitationVersion = w.Staged.version
 	}
 	w.stageRemoval(removal)

@@ -289,3 +289,14 @@ func TestUpdateThatCrossesAnAdmissionTurnsNoSourceOnWithoutTheRight(t *testing.T
 		checkEqual(t, fmt.Sprint("the sources with the delay ", delay), protocol.Publishing{}, m.readMember(guest).Publishing)
 	}
 }
+
+func TestDemotionVoidsTheInvitationsOfAHostThatHasJoinedAgainWithoutTheRight(t *testing.T) {
+	runInBothLayouts(t, func(t *testing.T, m *meeting) {
+		issuer := m.startClient(func(c *client) { c.Claims.Rights.IsHost = true })
+		invitation, identity := m.createInvitation(issuer), issuer.Claims.Identity
+		m.leaveRoom(issuer)
+		m.startClient(func(c *client) { c.Claims.Identity = identity })
+		m.runHostCommands(command{Action: protocol.ActionDemote, Rights: hostRight, Identity: identity})
+		checkEqual(t, "the invitation", "invalid-token", describeJoin(m.joinWithToken(invitation, "")))
+	})
+}
