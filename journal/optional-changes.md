@@ -73,6 +73,11 @@ Three regions had 900 members in calls, and a surge of 1,800. The limit was 110 
 
 The first node to start had recovered over 1,000 participants, and could not restart their ICE any faster. Three changes to the moves missed that cause.
 
+## The fault search
+
+The plain search passes 2,000 seeds before and after. With `--requests --extended --spread --regions`, 55 of 2,000 seeds missed promise 3 before, and 46 and 54 in two intermediate builds.
+The last build missed it on 47 of the first 1,573 seeds, against 44 before. Those builds include other changes, and the differences are within the noise.
+
 ## Cost
 
 A restarted node becomes a standby after 3 to 6 s, and not at once. A probe costs two clients an ICE restart.
