@@ -38,6 +38,7 @@ K5, K13 and K15 cannot be fixed, short of refusing earlier SDKs. K65 was no bug.
 | The fixes of tokens, meetings and commands | 12 | 10 fixed. Two are stated limits: a `send-data` key in a room that was empty, and invited guests with the previous SDK. |
 | The fixes of messages and recordings | 5 | Fixed |
 | The fixes of feedback loops and SDKs | 3, all regressions | Fixed |
+| The fixes of those finds | 1, a regression | Fixed, and not tested by another |
 | The changed tests and checkers | 1 | Fixed, except after three faults within 30 s |
 
 ## Leads
@@ -53,5 +54,9 @@ Each was seen once, or only read.
 - A fault of only the inbound MTU moved no room.
 - When a node with 4,100 rooms paused, both standbys took nearly every room.
 - The copy of a roster to a future standby is not paged, and traffic from a node to a gateway has no window.
-- Seed 1339 of `search --requests --extended` misses promise 3, and passes at 0ebace08. Not traced. Of 2,000 schedules with all options, 55 missed it before and 46 after the fixes of the feedback loops.
+- Seed 1339 of `search --requests --extended` misses promise 3, and passes at 0ebace08. Not traced. With all options, 55 of 2,000 schedules missed it at 0ebace08 and 46 after the first fixes of the feedback loops. After the last, 47 of 1,573 did, against 44.
+- One such search had 9 missing echoes or receipts, against 3, and two needless gaps. Those two seeds pass since.
+- In one run of random faults, nine members got a `dataGap` just after a drain, without a loss of the store. The four that were inspected had missed nothing. `FindLastReceivedIndex` counts messages in flight.
+- Ctrl-C of `record ROOM` during an outage of its link exits with 0, although its stop is unconfirmed.
+- After any gap, both SDKs drop a server message that reuses an expired idempotency key.
 - A probe can raise the estimate 13% above the link. The resulting stall fails `TestLinkJustUnderTheNextLayerRarelySwitchesOrStalls` for about one seed in 50.

@@ -52,6 +52,7 @@ So this test does not fix the timeout at 900 ms, and did not before. `protocol/t
 | The report's cause `distance` | It labels a stall, and excuses none. |
 | The expected texts and indexes in `TestDataMessages` and `TestEpochThatRepeatsInALaterGenerationRepeatsNoIndex`, the stub in `TestOneSignalCancelsABackupOrRestoreThatAwaitsTheStore`, and changed signatures and fixtures | They fail or pass for the same cases. |
 | `TestResumeAfterARestoreNeedsTheOperatorsConsent` checks after 8 s, not 15. | The test is newer than 0ebace08. It now also requires a final refusal. |
+| `TestFaultThatMovesWithItsClientsCostsEachNodeTwoTrials` allows two moves for each node, not one. | The test is newer than 0ebace08. The rule changed on purpose, since one slow client could refute a real fault. No unaffected call may move, as before. |
 
 ## A bug that the runs showed
 
