@@ -23,7 +23,7 @@ Independent testers (models) found these in unchanged processes. K1 to K65 come 
 | Connections | Stale DTLS flights (K33); one gateway that inherits all clients (K30); sessions lost to a client's own outage (K35); the checker's delayed packets (K41) | |
 | Sections | A move to a node without the relay; quiet long packets | A broken path between sections; the relay's egress (K32) |
 | Procedures | `retire --zone`; drained regions and nodes; a node that was lost over a minute before a power loss; an alert for undated tokens | Joins that wait after an orderly stop, or for a node that was just lost (K25); a store that waits for an absent member (K26); moving every store member; readiness without a store |
-| Media | Disabled tracks; blocked autoplay; constraints; `keepNames` | Idle screens (K48); a tile's other source (K12); promises 3 and 4 (K34, K36 to K40, K42 to K45, K49) |
+| Media | Disabled tracks; blocked autoplay; constraints; `keepNames`; [one cause](bugs/sharp-stream-rests-after-takeover.md) of K37 | Idle screens (K48); a tile's other source (K12); promises 3 and 4 (K34, K36 to K40, K42 to K45, K49) |
 | Departed members | | K11: not tried |
 | Pages and the example | Nearly all | Those under [Features](../docs/known-issues.md#features) |
 | Tests | The flaky recovery test (K51); the test that passed by its seed (K55) | K63 is [traced](bugs/sharp-stream-behind-fallback-is-never-shown.md). The eased tests and checkers (K52 to K54, K56 to K62) and the marker that cannot fail (K64) are unchanged. |

@@ -175,7 +175,8 @@ func (t *tile) describeFallback(now eventloop.Time, request *allocator.Tile) {
 	}
 	link := &t.receiver.downlink
 	request.FallbackCosts, request.Fallback = &t.fallback.track.Layers[0].Costs, t.fallback.target
-	isResting := t.target.Layer < 0 && t.isCovered() && !t.isSpeaker() && now.Sub(t.pauseTime) < sharpRestTime
+	// A pause just after a takeover follows from an inherited estimate, and the sharp stream is due within 3 s.
+	isResting := t.target.Layer < 0 && t.isCovered() && !t.isSpeaker() && now.Sub(t.pauseTime) < sharpRestTime && !t.isRestoring(now)
 	// CanUpgrade also starts the sharp stream, so the delay after a takeover limits the layer instead.
 	request.CanUpgrade, request.IsPreferred = !isResting && now >= max(t.backoff.GetNextTime(), link.Estimator.GetDrainTime()), t.isSpeaker()
 	if now < link.upgradeTime {
