@@ -311,7 +311,7 @@ func (t *tile) offerFrame(now eventloop.Time, f *frames.Frame) {
 		if f.Layer > t.layer && t.getKeyframeBitrate(f.Layer) > t.receiver.downlink.Estimate {
 			return
 		}
-		if t.track.IsKeyframeBefore(now, f.Clock, f.Layer, f.Timestamp, t.sent) {
+		if t.track.IsKeyframeBefore(now, f.Clock, f.Layer, f.Timestamp, t.sent) || t.wouldUpgradeStall(now, f) {
 			if t.layer >= 0 && f.Layer == t.target.Layer && f.Layer > t.layer {
 				t.backoff.HandleLateKeyframe(now, f.Layer)
 				t.target.Layer = t.layer

@@ -12,6 +12,8 @@ const (
 	briefUpgradeTime  = 1500 * time.Millisecond
 	minUpgradeBackoff = 500 * time.Millisecond
 	maxUpgradeBackoff = 4 * time.Second
+	// toleranceDivisor gives tolerances of 0 to 333 ms. A lower one starts a layer sooner, with a longer stall.
+	toleranceDivisor = 12
 	// A layer is marginal if the tile leaves it within marginalUpgradeTime, at over steadyEstimateShare of the estimate at which it started.
 	// It is tried again after marginalHoldTime at marginalEstimateGain times that estimate, or after a backoff. Longer ones cost quality on links that vary a little.
 	marginalUpgradeTime  = time.Minute
@@ -92,7 +94,7 @@ func (b *Upgrade) HandleLowerTarget(now eventloop.Time, layer int, estimate, dem
 	}
 }
 
-// HandleLateKeyframe postpones an upgrade whose keyframe completed after later frames had been sent.
+// HandleLateKeyframe postpones an upgrade whose keyframe completed after later frames had been sent, or would arrive late.
 func (b *Upgrade) HandleLateKeyframe(now eventloop.Time, layer int) {
 	if b.delay == maxUpgradeBackoff {
 		b.MarkMarginal(now, layer, bwe.MaxEstimate)
@@ -120,3 +122,7 @@ func (b *Upgrade) PollMarginal(now eventloop.Time, estimate, demand bwe.Bitrate)
 	}
 	return b.marginalLayer, requiredEstimate
 }
+
+// GetKeyframeTolerance returns by how much the keyframe of an upgrade may miss its deadline. It grows with each
+// postponed upgrade, so that a layer whose keyframes are all large still starts.
+func (b *Upgrade) GetKeyframeTolerance() time.Duration { return b.delay / toleranceDivisor }
