@@ -24,8 +24,12 @@ That leaves packets in flight at the takeover, RTCP, a stream that sends nothing
 **Tests.** `TestRestoredCipherRefusesReplays`, `TestNewOwnerRefusesReplayOfIdleStream`, `TestEachStandbyConvertsAReplicasArrivalTimeToItsOwnClock` and `TestNewOwnerRefusesReplayFromJustBeforeTakeover`,
 whose client now sends the absolute send time, as the SDKs do. `TestNewOwnerRefusesReplayOfPacketThatWasInFlightAtTakeover` is an expected failure.
 
-**Open for Firefox's audio.** A developer (a model) logged the extension in a node. All 947 packets of Chromium's microphone, camera and screen had it, and all 873 of Firefox 153's video, but none of its 393 audio packets.
-So the second fix does not cover those. `TestNewOwnerRefusesReplayWithoutSendTimeFromJustBeforeTakeover` is the original expected failure again.
-Using RTP timestamps instead was rejected on paper: they count sent samples and can fall behind in a mute, so the new owner could refuse live speech.
+**Firefox's audio.** A developer (a model) logged the extension in a node. All 947 packets of Chromium's microphone, camera and screen had it, and all 873 of Firefox 153's video, but none of its 393 audio packets.
+So the second fix does not cover those. Using RTP timestamps instead was first rejected on paper: they count sent samples and can fall behind in a mute, so the new owner could refuse live speech.
+
+**Third fix.** That objection holds only for an outdated anchor. The replica has the timestamp and arrival of each running audio stream without the extension. The owner sends a new one when the two drift apart by 60 ms,
+and drops the anchor after 1 s without a packet, when the replicated index covers the stream. The JavaScript SDK also keeps Firefox's timestamps running through a mute.
+A steady stream causes no further replica. A stream whose timestamps stop in the last second before a takeover can lose as much speech as they have fallen behind, up to 1 s.
+Tests: `TestNewOwnerRefusesReplayWithoutSendTimeFromJustBeforeTakeover` and `TestNewOwnerAcceptsLiveAudioWithoutSendTimeAfterItsTimestampsHaveStopped`.
 
 With the send time, `TestNewOwnerRefusesReplayOfIdleStream` also passed when the replica had no packet indexes. `TestNewOwnerRefusesReplayOfIdleStreamWithoutSendTime` fails then.

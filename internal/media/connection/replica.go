@@ -1,6 +1,7 @@
 package connection
 
 import (
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/media/bwe"
@@ -56,9 +57,22 @@ type Replica struct {
 	// LatestSendTime is the absolute send time of the client's latest packet, and LatestArrivalTime its arrival on this node's clock, or 0.
 	LatestSendTime    uint32
 	LatestArrivalTime eventloop.Time
+	// AudioArrivals holds the latest packet of each audio stream without that extension. Its Time is the arrival on this node's clock.
+	AudioArrivals []ClockAnchor
 }
 
-// ClockAnchor relates the RTP timestamps of one SSRC to its sender's wall clock.
+// ShiftArrivalTimes converts the arrival times to a clock that is ahead by offset. It modifies no memory that a copy of r shares.
+func (r *Replica) ShiftArrivalTimes(offset time.Duration) {
+	if r.LatestArrivalTime != 0 {
+		r.LatestArrivalTime = r.LatestArrivalTime.Add(offset)
+	}
+	r.AudioArrivals = slices.Clone(r.AudioArrivals)
+	for index := range r.AudioArrivals {
+		r.AudioArrivals[index].Time = r.AudioArrivals[index].Time.Add(offset)
+	}
+}
+
+// ClockAnchor relates the RTP timestamps of one SSRC to a clock: its sender's wall clock, unless stated otherwise.
 type ClockAnchor struct {
 	SSRC, Timestamp uint32
 	Time            eventloop.Time

@@ -66,6 +66,7 @@ type Microphone struct {
 	// PacketTime is the arrival of the newest packet, or 0, and packetTimestamp its RTP timestamp.
 	packetTime      eventloop.Time
 	packetTimestamp uint32
+	lacksSendTime   bool
 	stall           captureStall
 }
 
@@ -105,6 +106,7 @@ func (m *Microphone) handlePacket(now eventloop.Time, packet *rtppacket.Packet) 
 	}
 	if sequence > highest {
 		m.packetTime, m.packetTimestamp = engine.Loop.GetArrivalTime(), packet.Timestamp
+		m.lacksSendTime = !packet.HasExtension(profile.ExtensionAbsoluteSendTime)
 	}
 	timestamp := m.Clock.HandlePacket(m.uplink.GetSendTime(now), packet.Timestamp)
 	if sequence > highest {

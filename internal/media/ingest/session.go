@@ -69,6 +69,7 @@ func (u *Uplink) FillReplica(now eventloop.Time, replica *connection.Replica) {
 	replica.IsCameraSilent = camera.isPublished && camera.IsSilent(now) && !camera.HasFallback(now) && !u.client.Presence.HasJustReturned(now)
 	replica.LayerTimestamps, replica.SendTime = u.listLayerTimestamps(now), u.sendClock.getSendTime(now)
 	replica.LatestSendTime, replica.LatestArrivalTime = u.sendClock.absoluteSendTime, u.sendClock.arrivalTime
+	replica.AudioArrivals = u.listAudioArrivals(now)
 	if u.steering.isActive {
 		replica.UplinkEstimate, replica.UplinkLossRate = u.steering.estimator.GetEstimate(), u.steering.estimator.GetLossRate()
 	}

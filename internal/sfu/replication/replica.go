@@ -164,9 +164,7 @@ func (r *Replica) putMember(state wire.MemberState, clockOffset time.Duration) {
 	if state.Session.Replica != nil {
 		state.Session.Replica = new(*state.Session.Replica)
 		media := &state.Session.Replica.Media
-		if media.LatestArrivalTime != 0 {
-			media.LatestArrivalTime = media.LatestArrivalTime.Add(clockOffset)
-		}
+		media.ShiftArrivalTimes(clockOffset)
 		if r.status.IsSecond {
 			media.TransportSequence += secondStandbySequenceLead
 		}

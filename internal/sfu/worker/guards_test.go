@@ -51,15 +51,40 @@ func checkReplayAfterTakeover(t *testing.T, idleDuration time.Duration, omitsSen
 	// A client that goes offline would cause a replica by itself.
 	f.loop.RunEvery(100*time.Millisecond, f.clients[1].SendReport)
 	f.loop.RunFor(idleDuration)
+	f.promoteWithLatestReplicas()
+	f.standby.HandlePacket(ice.Endpoint{Address: f.clients[1].address}, lastPacket)
+	if dropped := f.standby.getDropCounters(); dropped.Duplicate != 1 {
+		t.Errorf("drops are %+v, expected 1 duplicate", dropped)
+	}
+}
+
+func (f *fixture) promoteWithLatestReplicas() {
 	for _, change := range filterEvents[mediaplane.ReplicaChanged](f.owner) {
 		description := f.clients[change.Key.MemberID-1].Description
 		description.Key.Room, description.Replica = standbyRoom, change.Replica
 		f.standby.HandleCommand(description)
 	}
 	f.standby.HandleCommand(mediaplane.PromoteRoom{Room: standbyRoom})
-	f.standby.HandlePacket(ice.Endpoint{Address: f.clients[1].address}, lastPacket)
-	if dropped := f.standby.getDropCounters(); dropped.Duplicate != 1 {
-		t.Errorf("drops are %+v, expected 1 duplicate", dropped)
+}
+
+func TestNewOwnerAcceptsLiveAudioWithoutSendTimeAfterItsTimestampsHaveStopped(t *testing.T) {
+	for name, resumeDelay := range map[string]time.Duration{"resumed before the takeover": -1100 * time.Millisecond, "resumed after it": 100 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			f := startCall()
+			speaker := f.clients[1]
+			speaker.OmitsSendTime = true
+			f.loop.RunEvery(100*time.Millisecond, speaker.SendReport)
+			f.loop.RunFor(2 * maxReplicaAge)
+			const pauseDuration = 2500 * time.Millisecond
+			speaker.IsPaused = true
+			f.loop.RunAfter(pauseDuration, func() { speaker.IsPaused = false })
+			f.loop.RunFor(pauseDuration - resumeDelay)
+			f.promoteWithLatestReplicas()
+			f.loop.RunFor(time.Second)
+			if dropped := f.standby.getDropCounters(); dropped.Duplicate != 0 {
+				t.Errorf("drops are %+v, expected no duplicate", dropped)
+			}
+		})
 	}
 }
 
@@ -77,9 +102,8 @@ func TestNewOwnerRefusesReplayFromJustBeforeTakeover(t *testing.T) {
 }
 
 // A standby has each stream's packet index, at most 5 s old. For 1 s, a new owner also refuses an RTP packet whose absolute
-// send time precedes the takeover. That misses RTCP, a stream that sends nothing for that second, and Firefox's audio.
+// send time precedes the takeover, or whose timestamp does in audio without that extension, such as Firefox's.
 func TestNewOwnerRefusesReplayWithoutSendTimeFromJustBeforeTakeover(t *testing.T) {
-	expectedfailure.Mark(t, "a standby lacks the indexes of the last packets, and Firefox's audio has no absolute send time")
 	checkReplayAfterTakeover(t, 0, true)
 }
 

@@ -38,6 +38,8 @@ type Client struct {
 	Description mediaplane.PutSession
 	// OmitsSendTime removes the absolute send time extension, which Firefox's audio lacks.
 	OmitsSendTime bool
+	// IsPaused stops the audio and its timestamps.
+	IsPaused bool
 
 	config    Config
 	codec     ice.Codec
@@ -78,7 +80,7 @@ func (c *Client) sendChecks() {
 }
 
 func (c *Client) sendAudio() {
-	if c.cipher == nil {
+	if c.cipher == nil || c.IsPaused {
 		return
 	}
 	const opusCELT20Millis, payloadSize, samplesPerFrame = 0xF8, 80, 960
