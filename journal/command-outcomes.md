@@ -17,6 +17,11 @@ up, and a new connection. If both change, a repetition runs anew. The client the
 `unavailable` and `rate-limited` are not remembered, since the client may repeat after them. The owner answers a stored command that
 exceeds the limit with `unavailable`. A gateway cannot know that, so the SDKs take `rate-limited` as final only for a command that they sent once.
 
+**Second design: store every refusal.** The two caches left four holes: a new owner together with a new connection, the gateway's own `forbidden` followed by a promotion, a keyed `send-data`,
+and a key in a room that the store lacks. The first table had missed that a keyed 404 was stored already, beside the revocations, which causes no change and no webhook. Now every final refusal is such a record, written by the commit
+that a refusal awaited anyway. Both caches and the gateway's check of the host right are deleted. An identity's commands share 40 keys by their sequence, which bounds the store.
+It costs a read and a commit for each `forbidden`, and a keyed request to an absent room creates that room for 10 minutes, and so needs a node.
+
 **Rate limit.** Charging the identity 10 units for a command would let a host at its documented 5 a second use all 50 units, and
 lose its connection at the next message. The identity is charged the message's size, and has a second bucket for commands.
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"time"
+	"unicode/utf8"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/schema"
@@ -119,7 +120,11 @@ func (g *Gateway) callForRoom(request wire.AdminRequest, done func(wire.AdminRep
 			// The identity may have left between a failed attempt and this one, and that leave revoked no token.
 			g.callOwner(request, done)
 		case (request.Command.SenderID != 0 || request.HasIdempotencyKey) && header.IsStored():
-			// Only the log tells whether an earlier copy of the request has taken effect.
+			// Only the owner knows whether an earlier copy of the request has an outcome.
+			g.callOwner(request, done)
+		case request.HasIdempotencyKey && !schema.IsSectionName(request.Room) && utf8.ValidString(request.Room):
+			// The room is created only to store the key. It has had no member whose token could be revoked.
+			request.RevokesTokens = false
 			g.callOwner(request, done)
 		case isRestriction && identity != "" && (hasOwner || header.Exposure.HasLeaveOf(identity)):
 			g.callOwner(request, done).setPending([]string{identity})

@@ -19,12 +19,8 @@ var adminActions = map[protocol.CommandAction]wire.AdminAction{
 
 // commandState is a connection's part in its member's commands.
 type commandState struct {
-	// mayBeHost is from the latest Joined. It allows a quick refusal; the room's owner checks the right again.
-	mayBeHost        bool
 	limiter          wire.RateLimiter
 	pendingSequences []uint32
-	// refusals outlast a change of the room's owner, which has its own.
-	refusals wire.CommandRefusals
 }
 
 // handleCommand runs command as a request of the server API, which continues if the connection ends.
@@ -60,7 +56,6 @@ func (c *Connection) handleCommand(command protocol.Command, units int) {
 		}
 		index := slices.Index(state.pendingSequences, command.Sequence)
 		state.pendingSequences = slices.Delete(state.pendingSequences, index, index+1)
-		state.refusals.AddResult(command, result.Error)
 		c.sendCommandResult(result)
 	})
 }
@@ -108,7 +103,8 @@ func getAudiencePage(reply *wire.AdminReply) protocol.AudiencePage {
 
 // SendData delivers text once to the member with identity, or to every member if that is empty. done follows the commit.
 func (g *Gateway) SendData(room, identity, topic, text string, done func(*protocol.Error), preconditions ...Precondition) {
-	data := protocol.Data{Sequence: 1, Topic: topic, Text: text, RequestID: fmt.Sprintf("%016x", g.allocateCallID(identity, topic, text))}
+	id := roster.CommandID{CallID: g.allocateCallID(identity, topic, text)}
+	data := protocol.Data{Sequence: 1, Topic: topic, Text: text, RequestID: fmt.Sprintf("%016x", id.CallID)}
 	refusal := validateData(&data)
 	if refusal == nil && (!utf8.ValidString(text) || !utf8.ValidString(topic)) {
 		refusal = newBadRequest("text or topic is not valid UTF-8")
@@ -117,7 +113,7 @@ func (g *Gateway) SendData(room, identity, topic, text string, done func(*protoc
 		done(refusal)
 		return
 	}
-	g.callForRoom(wire.AdminRequest{Action: wire.AdminSendData, Room: room, Identity: identity, Data: data}, keepError(done), preconditions...)
+	g.callForRoom(wire.AdminRequest{Action: wire.AdminSendData, Room: room, Identity: identity, Data: data, Command: id}, keepError(done), preconditions...)
 }
 
 // signInvitation returns the access token of reply, for a new identity.
@@ -131,15 +127,12 @@ func (g *Gateway) signInvitation(room string, reply *wire.AdminReply, issueTime 
 
 // admitCommand charges command to the connection's limit, or returns its refusal.
 func (c *Connection) admitCommand(command *protocol.Command) *protocol.Error {
-	switch err := cmp.Or(command.Validate(), c.commands.refusals.FindRefusal(*command)); {
+	switch err := command.Validate(); {
 	case err != nil:
 		return err
 	case !c.state.WasConfirmed:
 		// A provisional Joined may have accepted a void resume token.
 		return newUnavailable("a command needs a joined that is not provisional")
-	case !c.commands.mayBeHost && command.NeedsHostRight():
-		c.commands.refusals.AddResult(*command, wire.NewHostRightError())
-		return wire.NewHostRightError()
 	}
 	return c.commands.limiter.ChargeCommand(c.gateway.loop.Now(), protocol.MaxPendingCommands)
 }

@@ -22,3 +22,9 @@ func (g *Gateway) allocateCallID(parameters ...string) uint64 {
 	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q", g.idempotencyKey, parameters))
 	return binary.BigEndian.Uint64(digest[:])
 }
+
+// hasIdempotencyKey reports whether user is a request for which an absent room is created, in order to store its key.
+func hasIdempotencyKey(user routeUser) bool {
+	call, isCall := user.(*adminCall)
+	return isCall && call.request.HasIdempotencyKey
+}

@@ -187,7 +187,7 @@ func (r *route) sendLocate() {
 	r.askedUsers = slices.DeleteFunc(r.users.ListValues(), func(user routeUser) bool { return !user.isAdmitted() })
 	locate.ID, locate.IsAdmitted, locate.HasNoJoin = r.locateID, len(r.askedUsers) > 0, len(r.askedUsers) == r.users.GetCount()
 	// Only the room's writer can tell a member that it has left, so an absent section is created again.
-	locate.HasNoJoin = locate.HasNoJoin && !schema.IsSectionName(r.room)
+	locate.HasNoJoin = locate.HasNoJoin && !schema.IsSectionName(r.room) && !slices.ContainsFunc(r.askedUsers, hasIdempotencyKey)
 	r.askedLink.pendingCount += placement.GetExpectedSize(r.sizeHint, r.askedLink.peer.Load.Capacity)
 	r.askedLink.send(&wire.Envelope{Locate: locate})
 	r.locateTimer.SetAfter(locateTimeout + 2*r.gateway.monitor.GetMaxRoundTrip())

@@ -23,12 +23,13 @@ type batch struct {
 }
 
 func (w *Writer) buildBatch() *batch {
+	w.addFormerJoins()
 	changes, _ := w.Staged.GetChanges(w.Committed.version)
 	built := &batch{removals: w.listNextRemovals()}
 	// A removal takes the place of a change, and commits no later than its leave.
-	freeCount := maxBatchSize - len(built.removals)
+	freeCount, maxExpiredCount := maxBatchSize-len(built.removals), maxBatchSize
 	if len(built.removals) < len(w.stagedRemovals) {
-		freeCount = 0
+		freeCount, maxExpiredCount = 0, 0
 	}
 	changeCount := min(len(changes), freeCount)
 	// A replacement's leave commits in the same transaction as its join.
@@ -60,7 +61,7 @@ func (w *Writer) buildBatch() *batch {
 		operations = append(operations, store.Operation{Kind: store.Delete, Key: removal.getKey(room)})
 	}
 	// A member's key is written only when its change leaves the log, which spares the store one of the three keys of a join.
-	expired := w.Committed.listExpiredChanges(built.header, maxBatchSize-len(tombstones))
+	expired := w.Committed.listExpiredChanges(built.header, maxExpiredCount-len(tombstones))
 	operations = appendMemberWrites(operations, room, expired)
 	if len(expired) > 0 {
 		built.expiredVersion = expired[len(expired)-1].Version

@@ -1,8 +1,11 @@
 package roster
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 
+	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -36,27 +39,54 @@ func (c *Change) GetEndSequence() uint32 {
 	return 0
 }
 
-// CallResult is the outcome of a request of the server API that has ended without a Change.
+// resultSlotCount is the number of results that are kept for the commands of one identity. It exceeds the commands that
+// a client can have pending, and can so repeat.
+const resultSlotCount = 2 * protocol.MaxPendingCommands
+
+// CallResult is the outcome of a command or of a request of the server API that has ended without a Change.
 type CallResult struct {
 	// Version is the one whose enforcement the request awaits. WasAbsent means that it has found no member.
 	Version   uint64 `json:"version"`
 	WasAbsent bool   `json:"absent,omitempty"`
+	// Refusal, unless it is nil, is the answer, which awaits no enforcement. It is immutable.
+	Refusal *protocol.Error `json:"refusal,omitempty"`
+	// Digest is that of the CommandID, and Serial counts the results under one key. StageCallResult sets both.
+	Digest uint64 `json:"digest"`
+	Serial uint32 `json:"serial"`
 }
 
-// newCallKey returns a key that no cancellation has, since each of those has an identity.
-func newCallKey(id CommandID) Removal {
-	return Removal{RequestID: fmt.Sprintf("%016x %s %t %s", id.CallID, id.Command.Action, id.Command.RevokesTokens, id.Command.Identity)}
+// hashValue returns a digest of the JSON encoding of value.
+func hashValue(value any) uint64 {
+	digest := sha256.Sum256(schema.Encode(schema.BaseFormat, value))
+	return binary.BigEndian.Uint64(digest[:])
 }
 
-// StageCallResult keeps result for Retention.
+// getCallKey returns a key that no cancellation has, since each of those has an identity. A sender that has left has
+// none: each of its commands is refused.
+func (w *Writer) getCallKey(id CommandID) (key Removal, hasKey bool) {
+	if id.SenderID == 0 {
+		return Removal{RequestID: fmt.Sprintf("call %016x", hashValue(id))}, true
+	}
+	sender := w.Staged.GetMember(id.SenderID)
+	if sender == nil {
+		return Removal{}, false
+	}
+	return Removal{RequestID: fmt.Sprintf("command %d %s", id.Command.Sequence%resultSlotCount, sender.Identity)}, true
+}
+
+// StageCallResult keeps result for Retention, unless id has one already.
 func (w *Writer) StageCallResult(id CommandID, result CallResult) {
-	removal := newCallKey(id)
-	removal.Result, removal.Expiry = result, w.Clock.GetUpperBound().Add(Retention)
-	w.stageRemoval(removal)
+	removal, hasKey := w.getCallKey(id)
+	if _, isFound := w.FindCallResult(id); hasKey && !isFound {
+		result.Digest, result.Serial = hashValue(id), w.getRemoval(removal).Result.Serial+1
+		removal.Result, removal.Expiry = result, w.Clock.GetUpperBound().Add(Retention)
+		w.stageRemoval(removal)
+	}
 }
 
 // FindCallResult returns what StageCallResult has kept for id.
 func (w *Writer) FindCallResult(id CommandID) (result CallResult, isFound bool) {
-	removal := w.getRemoval(newCallKey(id))
-	return removal.Result, w.isActive(removal)
+	key, hasKey := w.getCallKey(id)
+	removal := w.getRemoval(key)
+	return removal.Result, hasKey && w.isActive(removal) && removal.Result.Digest == hashValue(id)
 }

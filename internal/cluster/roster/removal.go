@@ -34,6 +34,8 @@ type Removal struct {
 	MemberID protocol.MemberID `json:"member,omitzero"`
 	// Result is set in a record with a RequestID and no Identity, which refuses nothing.
 	Result CallResult `json:"result,omitzero"`
+	// FormerJoins is likewise set in one such record of a room. It is immutable.
+	FormerJoins *FormerJoins `json:"formerJoins,omitempty"`
 	// Override, unless it is zero, makes this a record that refuses only those invitations.
 	Override Override `json:"override,omitzero"`
 }
@@ -101,10 +103,15 @@ func (w *Writer) newRevocation(identity string, token protocol.TokenPeriod, vers
 
 // stageRemoval adds removal to any earlier one with its Identity and RequestID.
 func (w *Writer) stageRemoval(removal Removal) {
+	w.addRemoval(removal)
+	w.StageHeader()
+}
+
+// addRemoval is stageRemoval that causes no write.
+func (w *Writer) addRemoval(removal Removal) {
 	removal = removal.mergeTimes(w.getRemoval(removal))
 	w.stagedRemovals = append(w.stagedRemovals, removal)
 	w.stagedHeader.RemovalExpiry = max(w.stagedHeader.RemovalExpiry, removal.Expiry)
-	w.StageHeader()
 }
 
 // IsTokenRevoked reports whether a staged or committed Removal covers the token of record.
@@ -179,8 +186,11 @@ func (r Removal) hasSameKey(other Removal) bool { return compareRemovals(r, othe
 func (r Removal) mergeTimes(other Removal) Removal {
 	r.LastIssueMillis, r.Expiry = max(r.LastIssueMillis, other.LastIssueMillis), max(r.Expiry, other.Expiry)
 	r.LastInvitationVersion, r.MemberID = max(r.LastInvitationVersion, other.LastInvitationVersion), max(r.MemberID, other.MemberID)
-	if other.Result.Version > r.Result.Version {
+	if other.Result.Serial > r.Result.Serial {
 		r.Result = other.Result
+	}
+	if other.FormerJoins != nil && other.FormerJoins.Version > r.FormerJoins.Version {
+		r.FormerJoins = other.FormerJoins
 	}
 	if other.Override.Serial > r.Override.Serial {
 		r.Override = other.Override

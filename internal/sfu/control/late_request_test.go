@@ -34,17 +34,40 @@ func TestRemovedMemberLearnsItsReasonAfterTheLogHasExpired(t *testing.T) {
 }
 
 func TestJoinThatIsRepeatedAfterTheLogHasExpiredAddsNoMember(t *testing.T) {
-	expectedfailure.Mark(t, "only the log has the requestId of a former member")
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
-	member, former := c.StartRoom(room, 1)[0], c.NewClient(room)
+	member := c.StartRoom(room, 1)[0]
+	former := joinAndLeaveWithLongToken(c)
+	expireLog(c, member)
+	checkRepeatedJoinHasLeft(t, c, former)
+	owner, _ := c.GetRoles(room)
+	owner.Kill()
+	expireLog(c, member)
+	checkRepeatedJoinHasLeft(t, c, former)
+}
+
+func TestJoinThatIsRepeatedAfterItsRoomWasDeletedAddsNoMember(t *testing.T) {
+	expectedfailure.Mark(t, "an ended room is deleted with its former joins, also if their tokens are still valid")
+	c := controltest.New(t, controltest.Options{})
+	former := joinAndLeaveWithLongToken(c)
+	c.Loop.RunFor(3 * roster.Retention)
+	checkRepeatedJoinHasLeft(t, c, former)
+}
+
+func joinAndLeaveWithLongToken(c *cluster) *client {
+	former := c.NewClient(room)
 	former.AccessToken, _ = c.Keyring.SignAccessTokenAt(former.Claims, c.GetWallTime(), c.GetWallTime().Add(time.Hour))
 	c.WaitUntil(time.Second, "the member has joined", former.Start().IsConfirmed)
 	former.Leave()
-	expireLog(c, member)
+	return former
+}
+
+func checkRepeatedJoinHasLeft(t *testing.T, c *cluster, former *client) {
+	t.Helper()
 	socket := c.Dial(c.Gateways[0])
 	socket.Send(protocol.ClientMessage{Join: &former.Join})
 	c.Loop.RunFor(time.Second)
-	if answer := socket.Received[0]; answer.Error == nil || answer.Error.Code != protocol.ErrorLeft {
-		t.Errorf("the repeated join got %s, expected left", answer.Encode())
+	if answer := socket.Received[0]; answer.Error == nil || answer.Error.Code != protocol.ErrorLeft || answer.Error.LeaveReason != protocol.LeaveRequested {
+		t.Errorf("the repeated join got %s, expected left with the reason requested", answer.Encode())
 	}
 }

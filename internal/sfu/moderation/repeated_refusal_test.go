@@ -1,10 +1,14 @@
 package moderation_test
 
 import (
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/schema"
+	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/gateway"
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -45,7 +49,7 @@ func TestRepetitionWithAKeyKeepsItsNotFound(t *testing.T) {
 }
 
 func TestRepetitionWithAKeySparesTheFirstMeetingOfARoom(t *testing.T) {
-	expectedfailure.Mark(t, "a room that does not exist stores no key")
+	t.Parallel()
 	m := startMeeting(t, 0, 0)
 	const newRoom = "new"
 	endRoom := func(g *gateway.Gateway, done func(*protocol.Error)) { g.EndRoom(newRoom, controltest.MapPending(done)) }
@@ -55,7 +59,7 @@ func TestRepetitionWithAKeySparesTheFirstMeetingOfARoom(t *testing.T) {
 }
 
 func TestRepetitionGetsTheFirstRefusalAtANewOwnerAndConnection(t *testing.T) {
-	expectedfailure.Mark(t, "only the owner's and the connection's memory have a refusal")
+	t.Parallel()
 	m := startMeeting(t, 0, 0)
 	promotion := command{Action: protocol.ActionPromote, Identity: "late", Rights: hostRight}
 	m.checkCommand(m.host, promotion, protocol.ErrorNotFound)
@@ -63,4 +67,51 @@ func TestRepetitionGetsTheFirstRefusalAtANewOwnerAndConnection(t *testing.T) {
 	m.killOwner()
 	m.host.Disconnect()
 	checkEqual(t, "the code of the repetition", protocol.ErrorNotFound, m.repeatCommand(m.host, 1, promotion))
+}
+
+func TestRepetitionKeepsTheRefusalFromBeforeAPromotion(t *testing.T) {
+	t.Parallel()
+	m := startMeeting(t, 0, 1)
+	guest, lock := m.guests[0], command{Action: protocol.ActionLock}
+	m.checkCommand(guest, lock, protocol.ErrorForbidden)
+	m.runHostCommands(command{Action: protocol.ActionPromote, Identity: guest.Claims.Identity, Rights: hostRight})
+	m.killOwner()
+	guest.Disconnect()
+	checkEqual(t, "the code of the repetition", protocol.ErrorForbidden, m.repeatCommand(guest, 1, lock))
+	m.checkCommand(guest, lock, "")
+}
+
+func TestRepeatedMessageWithAKeyKeepsItsNotFound(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{room, "new"} {
+		m := startMeeting(t, 0, 0)
+		sendData := func(g *gateway.Gateway, done func(*protocol.Error)) { g.SendData(name, "late", "", "hello", done) }
+		m.checkCallWithKey(0, "first", sendData, protocol.ErrorNotFound)
+		late := m.NewClient(name)
+		late.Claims.Identity = "late"
+		m.WaitUntil(time.Second, "the recipient has joined", late.Start().IsConfirmed)
+		m.checkCallWithKey(1, "first", sendData, protocol.ErrorNotFound)
+		m.checkCallWithKey(1, "second", sendData, "")
+		checkEqual(t, "the number of deliveries", 1, countTexts(late, "hello"))
+	}
+}
+
+func TestRoomThatOnlyStoresAKeyRevokesNothingAndIsDeleted(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{})
+	m := &meeting{Cluster: c, t: t}
+	isStored := func(name string) bool {
+		read := store.Transaction{Then: []store.Operation{{Kind: store.Get, Key: schema.GetHeaderKey(name)}}}
+		return len(c.Database.Apply(read).Entries[0]) > 0
+	}
+	endRoom := func(name string) startCallback {
+		return func(g *gateway.Gateway, done func(*protocol.Error)) {
+			g.EndRoomAndRevoke(name, controltest.MapPending(done))
+		}
+	}
+	for _, name := range []string{room, "\xff", strings.Repeat("x", protocol.MaxNameBytes+1)} {
+		m.checkCallWithKey(0, "first", endRoom(name), protocol.ErrorNotFound)
+		checkEqual(t, "whether the room is stored", name == room, isStored(name))
+	}
+	c.WaitUntil(3*roster.Retention, "the room is deleted", func() bool { return !isStored(room) })
 }

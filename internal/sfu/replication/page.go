@@ -21,7 +21,14 @@ func estimateRecord(record *roster.Record) int {
 
 func estimateChange(change *roster.Change) int { return estimateRecord(&change.Record) }
 
-func estimateRemoval(removal *roster.Removal) int { return recordBytes + len(removal.Identity) }
+func estimateRemoval(removal *roster.Removal) int {
+	const formerJoinBytes = 40
+	size := recordBytes + len(removal.Identity)
+	if removal.FormerJoins != nil {
+		size += formerJoinBytes * len(removal.FormerJoins.Joins)
+	}
+	return size
+}
 
 func estimateMember(state *wire.MemberState) int {
 	byteCount := recordBytes + estimateRecord(&state.Record)

@@ -107,11 +107,9 @@ func (r *Room) endMeeting(request *wire.AdminRequest, reply func(wire.AdminReply
 	r.concludeRequest(request, roster.CallResult{Version: r.writer.GetEndVersion(), WasAbsent: request.WasEmpty}, reply)
 }
 
-// concludeRequest awaits result. It first stores that if request has an idempotency key which no change names.
+// concludeRequest stores result, and awaits it.
 func (r *Room) concludeRequest(request *wire.AdminRequest, result roster.CallResult, reply func(wire.AdminReply)) {
-	if request.HasIdempotencyKey && r.writer.Staged.FindCommand(request.Command) == nil {
-		r.writer.StageCallResult(request.Command, result)
-	}
+	r.stageResult(request, result)
 	r.enforceResult(request, result, reply)
 }
 
@@ -122,14 +120,14 @@ func (r *Room) enforceResult(request *wire.AdminRequest, result roster.CallResul
 		enforcedReply = replyAbsence(request, reply)
 	}
 	switch {
+	case result.Refusal != nil:
+		r.replyAfterCommit(wire.AdminReply{Error: result.Refusal}, reply)
 	case request.Action == wire.AdminEndRoom:
 		r.enforceEnd(result.Version, enforcedReply)
 	case request.Action == wire.AdminRemove:
 		r.enforceRestriction(newRestriction(request, result.Version), enforcedReply)
-	case request.Command.Command.Action.GetSpec().IsRestriction:
-		r.enforceAbsence(request, reply)
 	default:
-		r.refuseCommand(request, request.NewAbsenceError(), reply)
+		r.enforceAbsence(request, reply)
 	}
 }
 

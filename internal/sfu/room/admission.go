@@ -93,6 +93,10 @@ func (r *Room) admitJoin(a *attachment, refusal *protocol.Error) (section int, i
 		r.writer.RunAfterCommit(func() { a.Refuse(wire.NewCancelledError()) })
 		return 0, false
 	}
+	if former := r.writer.FindFormerJoin(request); former != nil {
+		a.Refuse(protocol.NewLeftError(former.ID, former.Reason))
+		return 0, false
+	}
 	if refusal != nil {
 		// A later owner may have unlocked the room. The key is no identity, so a refused client cannot use up a member's rate.
 		if a.chargeUnits("\xff"+request.Identity, wire.CostlyUnits) {

@@ -158,7 +158,7 @@ func (m *Member) newJoined() protocol.Joined {
 // sendJoined sends joined, with snapshot as its members unless that is nil.
 func (a *attachment) sendJoined(joined protocol.Joined, snapshot *wire.Snapshot) {
 	state, attached := &a.member.state, wire.Attached{Joined: joined, Snapshot: snapshot, HistoryID: a.historyID}
-	attached.Section, attached.WasHost = state.Record.Section, state.Record.DemotedRights.IsHost
+	attached.Section = state.Record.Section
 	if snapshot != nil && state.Record.IsAudience {
 		attached.OwnEntry = new(state.Record.Member)
 	}

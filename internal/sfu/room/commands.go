@@ -10,23 +10,24 @@ import (
 
 // A command has one outcome, although its client and its gateways can each send several copies:
 //   - An accepted command stages a change that names it. A repetition finds that, and only completes and awaits it.
-//     A request with an idempotency key stores a roster.CallResult if it has no change to stage, or finds no member.
-//   - A refused command stages nothing. A copy from an earlier connection is not run, and the owner and the gateway
-//     answer any other from their wire.CommandRefusals.
+//   - A command that is refused, finds no member or has no change to stage stores a roster.CallResult, which answers
+//     its repetitions. A request of the server API does so only with an idempotency key.
+//   - ErrorUnavailable and ErrorRateLimited are no outcome, so a copy from an earlier connection is not run.
 
 // identityBurstCommands exceeds a connection's burst, like identityBurstUnits.
 const identityBurstCommands = 2 * protocol.MaxPendingCommands
 
 // runCommand runs a command of a member or of the server API.
 func (r *Room) runCommand(request wire.AdminRequest, reply func(wire.AdminReply)) {
-	if result, isFound := r.writer.FindCallResult(request.Command); isFound {
-		r.enforceResult(&request, result, reply)
-		return
-	}
-	command, first := request.Command.Command, r.writer.Staged.FindCommand(request.Command)
+	first := r.writer.Staged.FindCommand(request.Command)
+	result, hasResult := r.writer.FindCallResult(request.Command)
 	var refusal *protocol.Error
 	if sender := r.members.Get(request.Command.SenderID); sender != nil && sender.state.Record.RequestID == request.RequestID {
-		refusal, reply = sender.admitCommand(&request, first != nil), sender.recordRefusals(command, reply)
+		refusal = sender.admitCommand(&request, first != nil || hasResult)
+	}
+	if refusal == nil && hasResult {
+		r.enforceResult(&request, result, reply)
+		return
 	}
 	if refusal == nil && first == nil {
 		refusal = r.checkCommand(&request)
@@ -57,43 +58,33 @@ func (r *Room) runCommand(request wire.AdminRequest, reply func(wire.AdminReply)
 
 // refuseCommand answers a command that has staged no change.
 func (r *Room) refuseCommand(request *wire.AdminRequest, refusal *protocol.Error, reply func(wire.AdminReply)) {
-	if refusal.Code == protocol.ErrorNotFound {
-		r.stageAbsence(request)
+	if refusal.Code != protocol.ErrorUnavailable && refusal.Code != protocol.ErrorRateLimited {
+		r.stageResult(request, roster.CallResult{Refusal: refusal})
 	}
 	r.replyAfterCommit(wire.AdminReply{Error: refusal}, reply)
 }
 
-// stageAbsence keeps the repetitions of a request with an idempotency key from applying to a later member or meeting.
-func (r *Room) stageAbsence(request *wire.AdminRequest) {
-	if _, isFound := r.writer.FindCallResult(request.Command); request.HasIdempotencyKey && !isFound {
-		r.writer.StageCallResult(request.Command, roster.CallResult{Version: r.writer.Staged.GetVersion(), WasAbsent: true})
+// stageResult stores the outcome of a request that can be repeated, unless a change names it.
+func (r *Room) stageResult(request *wire.AdminRequest, result roster.CallResult) {
+	sender := r.writer.Staged.GetMember(request.Command.SenderID)
+	isRepeatable := request.HasIdempotencyKey || sender != nil && sender.RequestID == request.RequestID
+	if isRepeatable && r.writer.Staged.FindCommand(request.Command) == nil {
+		r.writer.StageCallResult(request.Command, result)
 	}
 }
 
 // admitCommand returns the refusal of a copy of the member's command that must not run, or nil.
-// isStored means that the log has the command, so no error may say that nothing has changed.
+// isStored means that the command has an outcome, which no other error may replace.
 func (m *Member) admitCommand(request *wire.AdminRequest, isStored bool) *protocol.Error {
 	if request.Attempt < m.state.Attempt {
 		// The client may have had a refusal on its later connection.
 		return protocol.NewUnavailableError(newStaleAttemptError(request.Attempt, m.state.Attempt).Message)
 	}
 	refusal := m.room.chargeCommand(m.state.Record.Identity, request.Units)
-	switch {
-	case !isStored && refusal == nil:
-		return m.commandRefusals.FindRefusal(request.Command.Command)
-	case isStored && refusal != nil:
+	if isStored && refusal != nil {
 		return protocol.NewUnavailableError(refusal.Message)
-	default:
-		return refusal
 	}
-}
-
-// recordRefusals returns reply, wrapped so that the member remembers a final error of command.
-func (m *Member) recordRefusals(command protocol.Command, reply func(wire.AdminReply)) func(wire.AdminReply) {
-	return func(result wire.AdminReply) {
-		m.commandRefusals.AddResult(command, result.Error)
-		reply(result)
-	}
+	return refusal
 }
 
 // chargeCommand applies the limits on commands and on units to an identity, across its connections and joins.

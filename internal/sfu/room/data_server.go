@@ -14,6 +14,10 @@ const serverDataBurstUnits = wire.BurstUnits
 // sendServerData answers wire.AdminSendData once the message has committed, and each standby has that header or has failed.
 // The data log must be loaded.
 func (r *Room) sendServerData(request *wire.AdminRequest, reply func(wire.AdminReply)) {
+	if result, hasResult := r.writer.FindCallResult(request.Command); hasResult {
+		r.enforceResult(request, result, reply)
+		return
+	}
 	log := r.data.log
 	isAppended, isKnown := log.FindServerMessage(request.Data.RequestID, request.DataIndex)
 	if request.HasIdempotencyKey && !isAppended {
@@ -27,7 +31,7 @@ func (r *Room) sendServerData(request *wire.AdminRequest, reply func(wire.AdminR
 	}
 	if !isAppended {
 		if refusal := r.appendServerData(request); refusal != nil {
-			r.replyAfterCommit(wire.AdminReply{Error: refusal}, reply)
+			r.refuseCommand(request, refusal, reply)
 			return
 		}
 	}

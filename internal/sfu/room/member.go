@@ -46,8 +46,6 @@ type Member struct {
 	attachment *attachment
 	sender     senderState
 	recorder   calls.Recorder
-	// commandRefusals are those that this owner has sent.
-	commandRefusals wire.CommandRefusals
 	// leaveReason is what a follower knows of the member's leave in the room's roster.
 	leaveReason protocol.LeaveReason
 	// pacedUpdate stages the update that waits in the room's pacedMembers, or is nil.

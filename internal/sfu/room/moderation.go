@@ -28,7 +28,7 @@ func (r *Room) runStateCommand(request *wire.AdminRequest, first *roster.Change,
 			r.listAudience(command.Query, reply)
 			return
 		case protocol.ActionStartRecording:
-			r.startRecording(operation, reply)
+			r.startRecording(request, operation, reply)
 			return
 		case protocol.ActionStopRecording:
 			refusal = r.stageRecordingStop(operation)

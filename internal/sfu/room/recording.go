@@ -30,6 +30,7 @@ type roomRecording struct {
 
 // recordingStart is a protocol.ActionStartRecording that waits for a recorder.
 type recordingStart struct {
+	request   *wire.AdminRequest
 	operation moderation.Operation
 	reply     func(wire.AdminReply)
 }
@@ -80,23 +81,32 @@ func (r *Room) checkRecorderJoin(request *roster.Record) *protocol.Error {
 	return nil
 }
 
-// startRecording answers once a recorder has joined, or after protocol.RecorderJoinTimeout. A refused start has staged nothing.
-func (r *Room) startRecording(operation moderation.Operation, reply func(wire.AdminReply)) {
-	start := &recordingStart{operation, reply}
+// startRecording answers once a recorder has joined, or after protocol.RecorderJoinTimeout. A refused start has staged no change.
+func (r *Room) startRecording(request *wire.AdminRequest, operation moderation.Operation, reply func(wire.AdminReply)) {
+	start := &recordingStart{request, operation, reply}
 	r.recording.starts = append(r.recording.starts, start)
 	r.acceptStartsIfRecorded()
 	r.loop.RunAfter(protocol.RecorderJoinTimeout, func() {
-		index := slices.Index(r.recording.starts, start)
-		if index < 0 || r.isClosed {
+		if !slices.Contains(r.recording.starts, start) || r.isClosed {
 			return
 		}
-		r.recording.starts = slices.Delete(r.recording.starts, index, index+1)
 		message := fmt.Sprintf("no recorder has joined within %s; 'steadycall record' must be running", protocol.RecorderJoinTimeout)
 		if r.isRecordingOn() {
 			message += ", and then continues the recording that was started earlier"
 		}
-		r.replyAfterCommit(wire.AdminReply{Error: &protocol.Error{Code: protocol.ErrorNoRecorder, Message: message}}, reply)
+		r.refuseStarts(message, func(other *recordingStart) bool { return other.operation.ID == operation.ID })
 	})
+}
+
+// refuseStarts ends the waiting starts that satisfy isMatch, which must select all copies of a command or none.
+func (r *Room) refuseStarts(message string, isMatch func(*recordingStart) bool) {
+	starts := r.recording.starts
+	r.recording.starts = slices.DeleteFunc(slices.Clone(starts), isMatch)
+	for _, start := range starts {
+		if isMatch(start) {
+			r.refuseCommand(start.request, &protocol.Error{Code: protocol.ErrorNoRecorder, Message: message}, start.reply)
+		}
+	}
 }
 
 // acceptStartsIfRecorded accepts the waiting starts if the recorder is joining or alive.
@@ -146,12 +156,7 @@ func (r *Room) stageRecordingStop(operation moderation.Operation) (refusal *prot
 	} else {
 		refusal = operation.StageFirstChange()
 	}
-	starts := r.recording.starts
-	r.recording.starts = nil
-	for _, start := range starts {
-		stopError := &protocol.Error{Code: protocol.ErrorNoRecorder, Message: "the recording was stopped before a recorder had joined"}
-		r.replyAfterCommit(wire.AdminReply{Error: stopError}, start.reply)
-	}
+	r.refuseStarts("the recording was stopped before a recorder had joined", func(*recordingStart) bool { return true })
 	return refusal
 }
 

@@ -107,7 +107,7 @@ func (r *Room) enforceForAll(isCovered func(*roster.Record) bool, reply func(wir
 
 // enforceAbsence answers a restriction that has no member with ErrorNotFound, once the leaves that it covers are enforced.
 func (r *Room) enforceAbsence(request *wire.AdminRequest, reply func(wire.AdminReply)) {
-	r.stageAbsence(request)
+	r.stageResult(request, roster.CallResult{Version: r.writer.Staged.GetVersion(), WasAbsent: true})
 	restriction := enforcement.Restriction{Version: r.writer.Staged.GetVersion(), CoversEveryone: true}
 	if request.GetRestrictedIdentity() != "" {
 		restriction = newRestriction(request, restriction.Version)
