@@ -90,7 +90,7 @@ type (
 	// NodeDrained reports that such a move was planned by an operator.
 	// Fields: Epoch, an integer.
 	NodeDrained = sdk.NodeDrained
-	// Rejoining reports that the media session is being restarted or replaced, and why. SessionConnected follows.
+	// Rejoining reports that the media session is being tested, and restarted or replaced if necessary, and why. SessionConnected follows.
 	// Fields: SessionID uint64, Cause (a string type), Reason string.
 	Rejoining = sdk.Rejoining
 	// RejoinCancelled never occurs.

@@ -163,7 +163,7 @@ const (
 	RejoinConnectFailure = watchdog.CauseConnect
 )
 
-// Rejoining reports that the client has asked for an ICE restart or a replacement of session SessionID, or has been told of one. Rejoined follows.
+// Rejoining reports that the client has asked the owner to test or replace session SessionID, or has been told of a replacement. Rejoined follows.
 type Rejoining struct {
 	SessionID uint64
 	Cause     RejoinCause
@@ -174,7 +174,7 @@ type Rejoining struct {
 // Rejoined reports that the owner has answered a rejoin, and that its media arrives.
 type Rejoined struct {
 	SessionID uint64
-	// HasKeptSession means that an ICE restart sufficed.
+	// HasKeptSession means that the session continues, with or without an ICE restart.
 	HasKeptSession bool
 }
 

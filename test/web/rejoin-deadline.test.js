@@ -447,12 +447,29 @@ test('an ICE restart that restores nothing is followed by a new session', async 
   const listener = await Listener.start(context);
   listener.path.hasPackets = false;
   await listener.runFor(1000);
-  listener.receiveRestart();
-  await listener.runFor(3100);
+  // The owner answers each repetition of the request.
+  for (const durationMs of [1000, 1000, 1100]) {
+    listener.receiveRestart();
+    await listener.runFor(durationMs);
+  }
   assert.equal(listener.requests.at(-1)?.keepSession, false);
   listener.supervisor.handleMessage({ offer: { sessionId: 2, generation: 1, epoch: 1, sdp: formatSdp(1, 1) } });
   listener.path.hasPackets = true;
   await listener.runFor(5000);
+  assert.deepEqual(listener.events, ['media-silence', 'end']);
+});
+
+test('an outage of the uplink during a rejoin keeps the session', async (context) => {
+  const listener = await Listener.start(context);
+  listener.path.hasPackets = false;
+  await listener.runFor(1000);
+  listener.receiveRestart();
+  // Heartbeats still arrive, and no further request does.
+  await listener.runFor(20_000);
+  assert.ok(listener.requests.every(({ keepSession }) => keepSession));
+  listener.path.hasPackets = true;
+  listener.receiveRestart();
+  await listener.runFor(500);
   assert.deepEqual(listener.events, ['media-silence', 'end']);
 });
 
@@ -466,6 +483,16 @@ test('a failed peer connection is replaced at once, without an ICE restart', asy
   await listener.runFor(3000);
   assert.deepEqual(listener.events, ['connect-failure']);
   assert.ok(listener.requests.every(({ keepSession }) => !keepSession));
+});
+
+test('Chromium keeps a peer connection that has failed during an outage', async (context) => {
+  const listener = await Listener.start(context);
+  const descriptor = Object.getOwnPropertyDescriptor(globalThis, 'navigator');
+  Object.defineProperty(globalThis, 'navigator', { value: { userAgent: 'Chrome/140' }, configurable: true });
+  context.after(() => Object.defineProperty(globalThis, 'navigator', descriptor ?? { value: undefined }));
+  listener.connection.connectionState = 'failed';
+  listener.connection.dispatchEvent(new Event('connectionstatechange'));
+  assert.deepEqual(listener.requests, []);
 });
 
 test('closing stops the worker and every request', async (context) => {

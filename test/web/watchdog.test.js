@@ -13,7 +13,7 @@ for (const { name, end, events, expected } of cases) {
     /** @type {string[]} */
     const actual = [];
     const watchdog = new Watchdog({
-      sendRejoin: (_, keepSession) => actual.push(`${now} ${keepSession ? 'restart' : 'new-session'}`),
+      sendRejoin: (_, keepSession) => actual.push(`${now} ${keepSession ? 'keep' : 'new-session'}`),
       handleRejoinStart: (cause) => actual.push(`${now} start ${cause}`),
       handleRejoinEnd: () => actual.push(`${now} end`),
     });

@@ -238,7 +238,9 @@ export class MediaSupervisor {
       if (connection.connectionState === 'connected' && !watchdog.isConnected)
         watchdog.handleConnectivity(performance.now());
       // After an ICE restart of a failed connection, Firefox receives and reports `connected`, but sends no SRTP.
-      if (connection.connectionState === 'failed' && watchdog.isConnected)
+      // Chromium reports `failed` about 18 s into an outage, and continues after it.
+      const isChromium = globalThis.navigator?.userAgent?.includes('Chrome/');
+      if (connection.connectionState === 'failed' && watchdog.isConnected && !isChromium)
         watchdog.handleFailure(performance.now(), 'connect-failure');
     });
     this.#session = session;

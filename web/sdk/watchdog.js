@@ -10,16 +10,18 @@ const REPLICATION_MS = 3000;
 const MAX_PICTURE_AGE_MS = 700;
 const CONNECT_TIMEOUT_MS = 5000;
 const RETRY_TIMEOUT_MS = 2000;
-const RESTART_TIMEOUT_MS = 3000;
+const PATH_TIMEOUT_MS = 3000;
 const MAX_BACKOFF_SHIFT = 3;
 const BACKOFF_RESET_MS = 10_000;
-const MAX_RETRY_DELAY_MS = 10_000;
+const RECEPTION_TIMEOUT_MS = 10_000;
+const CONTACT_LIFETIME_MS = 600;
+const MIN_RISE_MS = 50;
 const MAX_CLOCK_DRIFT_MS = 0.05;
 const DOWNLINK_STALL_TIMEOUT_MS = 600;
 
 /**
  * @typedef {object} WatchdogOutput
- * @property {(cause: string, keepSession: boolean) => void} sendRejoin `keepSession` asks for an ICE restart.
+ * @property {(cause: string, keepSession: boolean) => void} sendRejoin With `keepSession` the owner tests the path.
  * @property {(cause: string) => void} handleRejoinStart
  * @property {() => void} handleRejoinEnd
  */
@@ -46,25 +48,31 @@ export class Watchdog {
   needsGateway = false;
   #gatewayTime = 0;
   /** The beacon with this SSRC and send time would have arrived at `time`, had it not queued. */
-  #lastBeacon = { ssrc: 0, sendMs: 0, time: 0, arrivalTime: 0 };
+  #lastBeacon = { ssrc: 0, sendMs: 0, time: 0 };
+  /** The latest deadline that a beacon would have set, had all of its media arrived. */
+  #claimedDeadline = -Infinity;
+  /** The contact clock had the value #contactMs at #contactTime. */
+  #contactMs = 0;
+  #contactTime = -Infinity;
   /** Empty unless a rejoin is in progress. */
   #cause = '';
-  #needsNewSession = false;
-  /** Only RESTART_TIMEOUT_MS has set #needsNewSession. Media that returns then clears both, as does #hasOutageEnded. */
-  #hasRestartTimedOut = false;
-  /** Whether a beacon has ended an outage since the latest request. */
-  #hasOutageEnded = false;
+  /** Whether the session cannot continue. */
+  #hasFailed = false;
+  /** Whether the latest request was for a new session. */
+  #isReplacing = false;
   /**
-   * When an offer first followed the latest request.
+   * That of the first request that has had no offer.
    * @type {number | undefined}
    */
-  #offerTime;
-  /**
-   * When an offer last followed that request or its latest repetition.
-   * @type {number | undefined}
-   */
-  #lastOfferTime;
+  #requestTime;
+  /** That of the latest request that has had one. */
+  #answeredTime = -Infinity;
+  /** When the request is repeated. */
   #retryTime = 0;
+  #offerTime = 0;
+  /** The session is given up when the contact clock reaches either. The first is Infinity until the owner has answered. */
+  #pathLimitMs = Infinity;
+  #receptionLimitMs = 0;
   #rejoinEndTime = -Infinity;
   #backoffShift = 0;
 
@@ -91,22 +99,34 @@ export class Watchdog {
    * @param {number} now
    */
   handleSessionStart(now) {
-    this.#isConnected = this.#needsNewSession = this.#hasRestartTimedOut = false;
+    this.#isConnected = this.#hasFailed = this.#isReplacing = false;
     this.#lastBeacon.ssrc = 0;
-    this.#connectDeadline = this.#retryTime = now + (CONNECT_TIMEOUT_MS << Math.max(this.#backoffShift - 1, 0));
-    this.#offerTime = this.#lastOfferTime = now;
+    const timeoutMs = CONNECT_TIMEOUT_MS << Math.max(this.#backoffShift - 1, 0);
+    this.#offerTime = now;
+    this.#connectDeadline = now + timeoutMs;
+    this.#pathLimitMs = Infinity;
+    this.#recordOffer(now, timeoutMs);
   }
 
   /**
-   * Takes each later offer.
+   * Takes each later offer, with or without SDP.
    * @param {number} now
    */
   handleRestart(now) {
-    if (this.#needsNewSession) return;
-    this.#lastOfferTime = now;
-    if (!this.#isConnected || this.#offerTime !== undefined) return;
-    this.#offerTime = now;
-    this.#retryTime = now + (RESTART_TIMEOUT_MS << this.#backoffShift);
+    if (!this.#isReplacing) this.#recordOffer(now, PATH_TIMEOUT_MS << this.#backoffShift);
+  }
+
+  /**
+   * @param {number} now
+   * @param {number} timeoutMs
+   */
+  #recordOffer(now, timeoutMs) {
+    this.#answeredTime = this.#requestTime ?? this.#answeredTime;
+    this.#requestTime = undefined;
+    this.#retryTime = now + AUDIO_TIMEOUT_MS;
+    if (this.#pathLimitMs < Infinity) return;
+    this.#pathLimitMs = this.#getContactClock(now) + timeoutMs;
+    this.#receptionLimitMs = this.#getContactClock(now) + Math.max(timeoutMs, RECEPTION_TIMEOUT_MS);
   }
 
   /**
@@ -117,8 +137,8 @@ export class Watchdog {
   handleConnectivity(now) {
     let watermark = now;
     if (!this.#isConnected && this.isRejoining) {
-      watermark = this.#offerTime ?? -Infinity;
-      this.#retryTime = Math.max(this.#retryTime, now + RETRY_TIMEOUT_MS);
+      watermark = this.#offerTime;
+      this.#pathLimitMs = Math.max(this.#pathLimitMs, this.#getContactClock(now) + RETRY_TIMEOUT_MS);
     }
     this.#isConnected = true;
     this.#audioWatermark = this.#videoWatermark = watermark;
@@ -132,18 +152,23 @@ export class Watchdog {
    * @param {Reception} reception
    */
   handleBeacon(now, ssrc, { sendMs, audioAgeMs, videoAgeMs, hasSpeech, tiles }, reception) {
-    const endsOutage = this.#getOutageMs(now) > 0;
-    this.#hasOutageEnded ||= endsOutage;
     const last = this.#lastBeacon;
     const elapsedMs = (sendMs - last.sendMs) | 0; // The node's clock wraps at 32 bits.
-    const time = ssrc === last.ssrc ? Math.min(now, last.time + elapsedMs + MAX_CLOCK_DRIFT_MS) : now;
-    this.#lastBeacon = { ssrc, sendMs, time, arrivalTime: now };
+    // A beacon behind an offer was sent after that offer's request, even if the node's clock has been suspended.
+    const unqueuedTime = Math.max(last.time + elapsedMs + MAX_CLOCK_DRIFT_MS, this.#answeredTime);
+    const time = ssrc === last.ssrc ? Math.min(now, unqueuedTime) : now;
+    this.#lastBeacon = { ssrc, sendMs, time };
     // A new owner may lack a recent subscription.
     if (ssrc !== last.ssrc && now - this.#subscribeTime < REPLICATION_MS) {
       this.#subscribeTime = now;
       this.needsGateway = last.ssrc !== 0;
     }
 
+    const claimedDeadline = time + Math.min(AUDIO_TIMEOUT_MS - audioAgeMs, VIDEO_TIMEOUT_MS - videoAgeMs);
+    if (claimedDeadline - this.#claimedDeadline >= MIN_RISE_MS) {
+      this.#claimedDeadline = claimedDeadline;
+      this.#pathLimitMs = Math.max(this.#pathLimitMs, this.#getContactClock(now) + PATH_TIMEOUT_MS);
+    }
     // The media that last arrived was as old then as the node's claim is now.
     const audio = time - audioAgeMs - (hasSpeech ? now - reception.getAudioTime() : 0);
     const pictureTime = Math.min(now, ...tiles.map((slots) => Math.max(...slots.map(reception.getPictureTime))));
@@ -155,11 +180,16 @@ export class Watchdog {
     const previousDeadline = this.deadline;
     this.#audioWatermark = Math.max(this.#audioWatermark, audio);
     this.#videoWatermark = Math.max(this.#videoWatermark, video);
-    // Watermarks that rise show a working session behind a long queue.
-    if ((this.deadline > previousDeadline || endsOutage) && this.#offerTime !== undefined) {
-      const postponedTime = Math.min(now + RESTART_TIMEOUT_MS, this.#offerTime + MAX_RETRY_DELAY_MS);
-      this.#retryTime = Math.max(this.#retryTime, postponedTime);
-    }
+    if (this.deadline - previousDeadline >= MIN_RISE_MS)
+      this.#receptionLimitMs = Math.max(this.#receptionLimitMs, this.#getContactClock(now) + RECEPTION_TIMEOUT_MS);
+  }
+
+  /**
+   * Returns the total time for which the owner has been answering by signalling.
+   * @param {number} now
+   */
+  #getContactClock(now) {
+    return this.#contactMs + Math.min(now - this.#contactTime, CONTACT_LIFETIME_MS);
   }
 
   /**
@@ -179,12 +209,16 @@ export class Watchdog {
   }
 
   /**
-   * Takes any signalling message except an error.
+   * Takes any signalling message that shows a live owner.
    * @param {number} now
    */
   handleGatewayMessage(now) {
     this.#gatewayTime = now;
     this.needsGateway = false;
+    // Messages also arrive while only the client's uplink is out, but no answer to its request does.
+    if (now - (this.#requestTime ?? now) >= CONTACT_LIFETIME_MS) return;
+    this.#contactMs = this.#getContactClock(now);
+    this.#contactTime = now;
   }
 
   /**
@@ -194,8 +228,10 @@ export class Watchdog {
   handleJoined(now) {
     if (this.#subscribeTime > -Infinity) this.#subscribeTime = now; // The client repeats its subscription.
     if (this.#isConnected) this.#backoffShift = 0;
-    if (this.isRejoining && (this.#isConnected || this.#needsNewSession)) this.#sendRequest(now);
-    else if (this.isRejoining && this.#lastOfferTime === undefined) this.#repeatRequest();
+    if (this.#isConnected && !this.#isReplacing) this.#pathLimitMs = Infinity; // The owner may be a new one.
+    if (!this.isRejoining || (!this.#isConnected && this.#requestTime === undefined)) return;
+    this.#requestTime = undefined;
+    this.#sendRequest(now);
   }
 
   /**
@@ -204,54 +240,46 @@ export class Watchdog {
    * @param {string} cause
    */
   handleFailure(now, cause) {
-    this.#hasRestartTimedOut = false;
-    if (this.#needsNewSession) return;
-    this.#needsNewSession = true;
-    this.#startRejoin(now, cause);
+    this.#hasFailed = true;
+    if (!this.#isReplacing) this.#startRejoin(now, cause);
   }
 
   /**
    * Acts on the deadlines.
    * @param {number} now
-   * @param {boolean} isAttached Joined has arrived on the present signalling connection. Without it the client's
-   *   own link may be out, which is no reason to give up the session.
+   * @param {boolean} isAttached Joined has arrived on the present signalling connection.
    */
   poll(now, isAttached) {
     const { deadline, cause } = this.#findEarliestDeadline();
-    const hasMedia = this.#isConnected && deadline - now >= REJOIN_END_MARGIN_MS;
-    const outageMs = this.#getOutageMs(now);
-    const awaitsOutageEnd = this.#offerTime !== undefined && outageMs > 0 && outageMs < RESTART_TIMEOUT_MS;
+    const isAnswered = this.#requestTime === undefined;
+    const needsNewSession = this.#needsNewSession(now);
     if (!this.isRejoining) {
       if (now < deadline) return;
-      this.#needsNewSession = !this.#isConnected;
+      this.#hasFailed = !this.#isConnected;
       this.#startRejoin(now, cause);
-    } else if (this.#lastOfferTime !== undefined && hasMedia) {
+    } else if (isAnswered && this.#hasMedia(now)) {
       this.#cause = '';
       this.#rejoinEndTime = now;
       this.#output.handleRejoinEnd();
-    } else if (this.#hasRestartTimedOut && (hasMedia || this.#hasOutageEnded)) {
-      // The owner keeps the session of a client whose downlink alone is out.
-      this.#needsNewSession = this.#hasRestartTimedOut = false;
+    } else if (needsNewSession && !this.#isReplacing) {
+      this.#hasFailed = !this.#isConnected;
+      this.#backoffShift = Math.min(this.#backoffShift + 1, MAX_BACKOFF_SHIFT);
       this.#sendRequest(now);
-    } else if (isAttached && now >= this.#retryTime && !awaitsOutageEnd) {
-      if (this.#offerTime !== undefined && !hasMedia) {
-        this.#hasRestartTimedOut = this.#isConnected;
-        this.#needsNewSession = true;
-        this.#backoffShift = Math.min(this.#backoffShift + 1, MAX_BACKOFF_SHIFT);
-      }
+    } else if (needsNewSession !== this.#isReplacing || (now >= this.#retryTime && (isAttached || isAnswered))) {
+      // The owner keeps the session of a client whose downlink alone is out, so a request for a new one can be withdrawn.
       this.#sendRequest(now);
-    } else if (now - (this.#lastOfferTime ?? now) >= AUDIO_TIMEOUT_MS) {
-      this.#repeatRequest();
     }
   }
 
-  /**
-   * Returns the time since the session's latest beacon if that exceeds DOWNLINK_STALL_TIMEOUT_MS, and otherwise 0.
-   * @param {number} now
-   */
-  #getOutageMs(now) {
-    const silenceMs = now - this.#lastBeacon.arrivalTime;
-    return this.#lastBeacon.ssrc !== 0 && silenceMs > DOWNLINK_STALL_TIMEOUT_MS ? silenceMs : 0;
+  /** @param {number} now */
+  #hasMedia(now) {
+    return this.#isConnected && this.deadline - now >= REJOIN_END_MARGIN_MS;
+  }
+
+  /** @param {number} now */
+  #needsNewSession(now) {
+    const limitMs = this.#pathLimitMs < Infinity ? Math.min(this.#pathLimitMs, this.#receptionLimitMs) : Infinity;
+    return this.#hasFailed || (this.#getContactClock(now) >= limitMs && !this.#hasMedia(now));
   }
 
   #findEarliestDeadline() {
@@ -269,21 +297,16 @@ export class Watchdog {
     const wasRejoining = this.isRejoining;
     if (!wasRejoining && now - this.#rejoinEndTime >= BACKOFF_RESET_MS) this.#backoffShift = 0;
     this.#cause = cause;
+    this.#pathLimitMs = Infinity;
     this.#sendRequest(now);
     if (!wasRejoining) this.#output.handleRejoinStart(cause);
   }
 
   /** @param {number} now */
   #sendRequest(now) {
-    this.#offerTime = this.#lastOfferTime = undefined;
+    this.#requestTime ??= now;
     this.#retryTime = now + RETRY_TIMEOUT_MS;
-    this.#hasOutageEnded = false;
-    this.#output.sendRejoin(this.#cause, !this.#needsNewSession);
-  }
-
-  /** Covers a failure since the last offer. It does not postpone a new session. */
-  #repeatRequest() {
-    this.#lastOfferTime = undefined;
-    this.#output.sendRejoin(this.#cause, true);
+    this.#isReplacing = this.#needsNewSession(now);
+    this.#output.sendRejoin(this.#cause, !this.#isReplacing);
   }
 }

@@ -6,11 +6,9 @@ import (
 	"testing"
 
 	"github.com/curvato/steadycall/internal/media/beacon"
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 )
 
 func TestRejoinEndsWhenASuspendedOwnerContinues(t *testing.T) {
-	expectedfailure.Mark(t, "the time for which the node's clock has stopped counts as a queueing delay of every later beacon")
 	const suspensionStartMillis, suspensionMillis = 1000, 5800
 	const suspensionEndMillis = suspensionStartMillis + suspensionMillis
 	run := &vectorRun{}
@@ -21,7 +19,7 @@ func TestRejoinEndsWhenASuspendedOwnerContinues(t *testing.T) {
 		now := convertMillis(&run.millis)
 		isRunning := run.millis < suspensionStartMillis || run.millis >= suspensionEndMillis
 		if isRunning {
-			if slices.ContainsFunc(run.log[answeredCount:], func(line string) bool { return strings.HasSuffix(line, " restart") }) {
+			if slices.ContainsFunc(run.log[answeredCount:], func(line string) bool { return strings.HasSuffix(line, " keep") }) {
 				watchdog.HandleRestart(now)
 			}
 			watchdog.HandleBeacon(now, 1, &beacon.Beacon{SendMillis: nodeMillis}, &vectorEvent{})

@@ -46,7 +46,7 @@ func (r *vectorRun) HandleRejoinStart(cause Cause) { r.logOutput("start " + stri
 func (r *vectorRun) HandleRejoinEnd()              { r.logOutput("end") }
 
 func (r *vectorRun) SendRejoin(_ Cause, keepsSession bool) {
-	r.logOutput(map[bool]string{true: "restart", false: "new-session"}[keepsSession])
+	r.logOutput(map[bool]string{true: "keep", false: "new-session"}[keepsSession])
 }
 
 func (r *vectorRun) applyEvent(t *testing.T, event *vectorEvent) {

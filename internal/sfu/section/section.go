@@ -78,7 +78,6 @@ func New(service *Service, key mediaplane.RoomKey, logger *slog.Logger, room Ros
 			Loop: service.Loop, Random: service.Random, Logger: logger, Room: key,
 			Candidates: service.Candidates, Fingerprint: service.Fingerprint, SendCommand: service.Workers.SendCommand,
 			RunAfterReplication: standbys.RunAfterReplication, QueueRestart: service.Restarts.Enqueue,
-			IsOverloaded: service.Workers.IsOverloaded,
 		},
 	}
 }

@@ -38,13 +38,8 @@ func (a sessionMember) ListStandbys() []session.Standby {
 	return standbys
 }
 
-// HandleMoveTimeout keeps the session of a client that is known to be offline, since only its checks prove that.
 func (a sessionMember) HandleMoveTimeout() {
-	if m := a.member; m.absence.startTime != 0 {
-		m.getSession().AwaitMove()
-	} else {
-		m.replaceSession("the client did not move to the new owner")
-	}
+	a.member.replaceSession("the client did not move to the new owner")
 }
 
 // getSession returns nil if the member has none.

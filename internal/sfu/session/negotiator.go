@@ -48,8 +48,6 @@ type Config struct {
 	RunAfterReplication func(callback func())
 	// QueueRestart asks for a call of Session.RestartIfNeeded, at the pace that the node allows.
 	QueueRestart func(*Session)
-	// IsOverloaded reports whether the node's lack of CPU can explain that clients miss media.
-	IsOverloaded func() bool
 	// Takeover is zero unless this node has taken the room over.
 	Takeover Takeover
 }
@@ -71,7 +69,7 @@ type Member interface {
 	ListStandbys() []Standby
 	// MarkChanged schedules the replication of the member's state.
 	MarkChanged(isUrgent bool)
-	// HandleMoveTimeout means that the client has not moved to this node in the time that Session.AwaitMove allows.
+	// HandleMoveTimeout means that the client has answered this node's offer, and has not moved to it in time.
 	HandleMoveTimeout()
 }
 
@@ -135,7 +133,8 @@ func (n *Negotiator) openSession() *Session {
 	loop := n.config.Loop
 	s := &Session{negotiator: n, config: n.config, member: n.member, state: &n.state.Session, startTime: loop.Now()}
 	s.holdTimer = loop.NewTimer(s.releaseNomination)
-	s.moveTimer = loop.NewTimer(n.member.HandleMoveTimeout)
+	s.moveTimer = loop.NewTimer(s.handleMoveTimeout)
+	s.pathTestTimer = loop.NewTimer(s.finishPathTest)
 	n.current = s
 	return s
 }
@@ -177,9 +176,10 @@ func (n *Negotiator) Inherit(previousEpoch profile.Epoch) {
 	s := n.openSession()
 	s.isInherited, s.wasOfflineAtTakeover = true, state.Replica.Media.IsOffline
 	state.GenerationJump += generationsPerEpoch * uint32(epoch-previousEpoch)
-	s.AwaitMove()
+	s.awaitMove()
 	if !isListed {
 		state.ICE.RemoteUsername, state.PreviousICE = "", nil
+		s.markRecovery()
 		s.startGeneration(s.listStandbyEpochs(), false)
 	}
 	// A client that already has the old owner's offer of this generation repeats its answer.
@@ -208,6 +208,7 @@ func (n *Negotiator) Stop() {
 	if n.current != nil {
 		n.current.holdTimer.Stop()
 		n.current.moveTimer.Stop()
+		n.current.pathTestTimer.Stop()
 		n.current = nil
 	}
 }

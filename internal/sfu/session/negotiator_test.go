@@ -29,7 +29,6 @@ type testMember struct {
 	lastPut          mediaplane.PutSession
 	restartCount     int
 	moveTimeoutCount int
-	isOverloaded     bool
 }
 
 func (m *testMember) GetAttach() *wire.Attach         { return &wire.Attach{AcceptsBeacon: true} }
@@ -55,7 +54,6 @@ func newMember(epoch profile.Epoch) *testMember {
 			}
 		},
 		RunAfterReplication: func(func()) {},
-		IsOverloaded:        func() bool { return m.isOverloaded },
 		QueueRestart:        func(*session.Session) { m.restartCount++ },
 	}, m, &m.state)
 	return m
@@ -130,24 +128,51 @@ func TestInheritedSessionSkipsGenerationsAndAwaitsTheMove(t *testing.T) {
 	if len(m.offers) != 1 || m.offers[0].SessionID != 10 || m.offers[0].Generation != 202 {
 		t.Fatalf("expected one offer of session 10 and generation 202, actual %+v", m.offers)
 	}
+	m.answerOffer(m.offers[0])
 	m.loop.RunFor(10 * time.Second)
 	if m.moveTimeoutCount != 1 {
 		t.Errorf("expected 1 move timeout, actual %d", m.moveTimeoutCount)
 	}
 }
 
-func TestOverloadedNodeRestartsICEOnlyForABrokenPath(t *testing.T) {
-	for _, test := range []struct{ isOverloaded, isUnreachable, expectsRestart bool }{
-		{expectsRestart: true}, {isOverloaded: true}, {isOverloaded: true, isUnreachable: true, expectsRestart: true},
+func TestMoveTimeoutWaitsForAnAnswerOfTheClient(t *testing.T) {
+	m := newMember(2)
+	m.state = newConnectedMember(t).state
+	m.state.Session.StandbyEpochs = []profile.Epoch{2}
+	m.Inherit(1)
+	m.loop.RunFor(25 * time.Second)
+	if m.moveTimeoutCount != 0 || len(m.offers) != 1 {
+		t.Fatalf("expected 1 offer and no move timeout, actual %d and %d", len(m.offers), m.moveTimeoutCount)
+	}
+	m.answerOffer(m.offers[0])
+	m.loop.RunFor(2500 * time.Millisecond)
+	if m.moveTimeoutCount != 1 {
+		t.Errorf("expected 1 move timeout after the answer, actual %d", m.moveTimeoutCount)
+	}
+}
+
+func TestRejoinRestartsICEOnlyForAPathThatDoesNotAnswer(t *testing.T) {
+	working, unreachable := forwarder.Replica{HasInput: true}, forwarder.Replica{HasInput: true, IsUnreachable: true}
+	for name, test := range map[string]struct {
+		before, after  forwarder.Replica
+		expectsRestart bool
+	}{
+		"working path":                   {working, working, false},
+		"path that trails the request":   {unreachable, working, false},
+		"unreachable client":             {unreachable, unreachable, true},
+		"client that has never sent any": {expectsRestart: true},
 	} {
 		m := newConnectedMember(t)
-		m.isOverloaded = test.isOverloaded
-		m.GetSession().HandleReplica(&mediaplane.Replica{Media: forwarder.Replica{HasInput: true, IsUnreachable: test.isUnreachable}})
+		m.GetSession().HandleReplica(&mediaplane.Replica{Media: test.before})
 		m.HandleRejoin(&protocol.Rejoin{SessionID: 10, KeepsSession: true})
-		m.loop.RunFor(time.Second)
-		if len(m.offers) != 2 || m.offers[1].Generation > 1 != test.expectsRestart {
-			t.Errorf("%+v: expected one further offer, actual %d offers, the last of generation %d",
-				test, len(m.offers), m.offers[len(m.offers)-1].Generation)
+		if len(m.offers) != 2 || m.offers[1].Generation != 1 {
+			t.Fatalf("%s: expected generation 1 again at once, actual %+v", name, m.offers)
+		}
+		m.loop.RunFor(200 * time.Millisecond)
+		m.GetSession().HandleReplica(&mediaplane.Replica{Media: test.after})
+		m.loop.RunFor(200 * time.Millisecond)
+		if last := m.offers[len(m.offers)-1]; last.Generation > 1 != test.expectsRestart || last.IsRecovery != test.expectsRestart {
+			t.Errorf("%s: expectsRestart is %t, and the last offer %+v", name, test.expectsRestart, last)
 		}
 	}
 }

@@ -183,7 +183,7 @@ func (s *Session) sendOffer() {
 			offer.SecondStandby = &protocol.SecondStandby{Epoch: uint32(node.Epoch), SSRCOffset: offset, Addresses: addresses}
 		}
 	}
-	offer.AllowsPassive = state.RemoteFingerprint == ""
+	offer.AllowsPassive, offer.IsRecovery = state.RemoteFingerprint == "", offer.Generation == s.recoveryGeneration
 	s.pendingOffer = offer
 	s.member.SendMessage(protocol.ServerMessage{Offer: offer})
 }

@@ -10,6 +10,11 @@ import (
 const (
 	// A rejoin request within repeatPeriod of the previous one needs no further ICE restart.
 	repeatPeriod = 3500 * time.Millisecond
+	// pathTestMargin is how much longer than a round trip the path may take to answer after a request. That covers the
+	// client's feedback interval and the worker's report. It delays the ICE restart of a path that has failed.
+	pathTestMargin = 250 * time.Millisecond
+	// maxPathTestRTT bounds that round trip, so that an ICE restart precedes the client's request for a new session.
+	maxPathTestRTT = 750 * time.Millisecond
 	// rejoinHoldTimeout replaces holdTimeout in a rejoin, when the old ICE generation may carry no media.
 	rejoinHoldTimeout = 500 * time.Millisecond
 	// restartTimeout is how long a client may repeat its request without sending media. It is under the 2.8 s between
@@ -20,7 +25,7 @@ const (
 	minOutageAge = 400 * time.Millisecond
 )
 
-// HandleRejoin answers a client's request with the offer of an ICE restart if possible, or asks for a new session.
+// HandleRejoin answers a client's request with the present offer and starts a test of its path, or asks for a new session.
 func (n *Negotiator) HandleRejoin(request *protocol.Rejoin) Action {
 	s, now := n.current, n.config.Loop.Now()
 	if s == nil || request.SessionID < s.state.ID {
@@ -30,7 +35,7 @@ func (n *Negotiator) HandleRejoin(request *protocol.Rejoin) Action {
 	// A session without a replica is in its handshake.
 	isRepeat := keepsSession && (s.state.Replica == nil || now < s.repeatEndTime && !s.hasLostPathSinceRestart())
 	if !isRepeat {
-		s.firstRequestTime = now
+		s.firstRequestTime, s.hasRecoveryRestart = now, false
 		n.config.Logger.Info("client asked to rejoin", "member", n.state.Record.ID,
 			"reason", fmt.Sprintf("%.64s", request.Reason), "keepsSession", keepsSession)
 	}
@@ -48,18 +53,14 @@ func (n *Negotiator) HandleRejoin(request *protocol.Rejoin) Action {
 	}
 	if s.state.Replica != nil {
 		s.rejoinCount++
-		s.holdTimeout, s.repeatEndTime = rejoinHoldTimeout, now.Add(repeatPeriod)
+		s.repeatEndTime = now.Add(repeatPeriod)
 		n.UpdateWorker()
+		if !s.pathTestTimer.IsSet() {
+			s.pathTestTimer.SetAfter(min(s.state.Replica.Media.RTT, maxPathTestRTT) + pathTestMargin)
+		}
 	}
-	// An ICE restart cannot improve a path that works in both directions. It would add to an overload, and a client that
-	// has just got a new session waits for those of the senders.
-	hasOtherCause := n.config.IsOverloaded() || s.isReplacement && now.Sub(s.startTime) < repeatPeriod
-	needsRestart := !isRepeat && (s.unreachableTime != 0 || s.isOffline || !hasOtherCause)
-	switch isAnswered := s.state.ICE.RemoteUsername != ""; {
-	case isAnswered && needsRestart, s.state.GenerationJump > 0:
-		// An inherited offer is never repeated: the client may have had a later one from the previous owner.
-		s.restartICE(rejoinHoldTimeout)
-	case isAnswered:
+	switch {
+	case s.state.ICE.RemoteUsername != "":
 		// The client has the SDP, and only repeats its answer.
 		offer := &protocol.Offer{SessionID: s.state.ID, Generation: s.state.ICE.Generation, Epoch: uint32(s.config.Room.Epoch)}
 		s.member.SendMessage(protocol.ServerMessage{Offer: offer})
@@ -67,6 +68,25 @@ func (n *Negotiator) HandleRejoin(request *protocol.Rejoin) Action {
 		s.member.SendMessage(protocol.ServerMessage{Offer: s.pendingOffer})
 	}
 	return ActionCheckCause
+}
+
+// finishPathTest restarts ICE unless the path works in both directions. The request has shown that the client's link is up.
+func (s *Session) finishPathTest() {
+	if s.hasInput && s.unreachableTime == 0 {
+		return
+	}
+	s.holdTimeout = rejoinHoldTimeout
+	// A client ignores an inherited offer if it has had a later one from the previous owner.
+	if !s.hasRecoveryRestart && s.state.ICE.RemoteUsername != "" || s.state.GenerationJump > 0 {
+		s.hasRecoveryRestart = true
+		s.markRecovery()
+		s.restartICE(rejoinHoldTimeout)
+	}
+}
+
+// markRecovery sets protocol.Offer.IsRecovery for the next ICE generation.
+func (s *Session) markRecovery() {
+	s.recoveryGeneration = s.state.ICE.Generation + 1 + s.state.GenerationJump
 }
 
 // hasOnlyUplink reports whether the client's media arrives, while it acknowledges no packet and has answered no

@@ -16,7 +16,6 @@ import (
 const (
 	// moveTimeout is how long a client has to acknowledge a takeover. It is a
 	// backstop: the client's watchdog is faster, and can tell a slow link from a dead one.
-	// A shorter one replaces the sessions of clients whose own link is out for a few seconds.
 	moveTimeout = 10 * time.Second
 	// stalledHandshakeTime covers the retransmissions of a DTLS flight in its first second.
 	stalledHandshakeTime = 2 * time.Second
@@ -64,6 +63,8 @@ type Session struct {
 	checkedGeneration uint32
 	// isInherited means that the session was taken over and has not had an ICE restart since.
 	isInherited bool
+	// isMoveOverdue means that moveTimeout has passed without an answer.
+	isMoveOverdue bool
 	// wasOfflineAtTakeover means that the previous owner had reported the client as offline.
 	wasOfflineAtTakeover bool
 	// holdTimeout bounds the wait for the standbys' checks before the newest ICE generation is nominated.
@@ -72,8 +73,12 @@ type Session struct {
 	// firstRequestTime is that of the latest rejoin request that was not a repeat.
 	firstRequestTime eventloop.Time
 	// repeatEndTime is repeatPeriod after the latest rejoin request on the present signalling connection.
-	repeatEndTime        eventloop.Time
-	holdTimer, moveTimer *eventloop.Timer
+	repeatEndTime eventloop.Time
+	// hasRecoveryRestart means that the test of the path has failed since firstRequestTime.
+	hasRecoveryRestart bool
+	// recoveryGeneration is the latest ICE generation that has replaced a path that did not work.
+	recoveryGeneration                  uint32
+	holdTimer, moveTimer, pathTestTimer *eventloop.Timer
 	// withheldReplica is the worker's latest replica if the standbys must not get it yet, or nil.
 	withheldReplica *mediaplane.Replica
 	// slots and encodings are repeated to a client that attaches again.
@@ -86,6 +91,7 @@ func (s *Session) repeatState() {
 	// A client that attaches this late and has not moved is out of reach of the nomination.
 	if s.isInherited && !s.isNominated && s.state.HasBeacon && s.state.GenerationJump > 0 &&
 		s.config.Loop.Now().Sub(s.config.Takeover.Time) >= SettleDelay {
+		s.markRecovery()
 		s.restartICE(0)
 	}
 	if s.isInherited {
@@ -132,6 +138,9 @@ func (s *Session) HandleAnswer(answer *protocol.Answer) {
 		s.member.SendMessage(protocol.ServerMessage{Error: refusal})
 		return
 	}
+	if s.isMoveOverdue {
+		s.moveTimer.SetAfter(restartTimeout)
+	}
 	s.pendingOffer, s.partialAnswer, s.isInherited = nil, nil, false
 	state.ICE.RemoteUsername, state.ICE.RemotePassword = parsed.Username, parsed.Password
 	if state.RemoteFingerprint == "" {
@@ -152,8 +161,20 @@ func (s *Session) HandleAnswer(answer *protocol.Answer) {
 	}
 }
 
-// AwaitMove starts the time in which the client must acknowledge this node's nomination.
-func (s *Session) AwaitMove() { s.moveTimer.SetAfter(moveTimeout) }
+// awaitMove starts the time in which the client must acknowledge this node's nomination.
+func (s *Session) awaitMove() { s.moveTimer.SetAfter(moveTimeout) }
+
+// handleMoveTimeout gives up the session only if the client has answered an offer of this node. Its own link may be out otherwise.
+func (s *Session) handleMoveTimeout() {
+	if !s.isInherited {
+		s.member.HandleMoveTimeout()
+		return
+	}
+	if s.isMoveOverdue = true; s.pendingOffer == nil || s.state.GenerationJump > 0 {
+		s.markRecovery()
+		s.restartICE(0)
+	}
+}
 
 // HandlePathChange takes the worker's report. After mediaplane.PathFailed the caller must replace the session.
 func (s *Session) HandlePathChange(event mediaplane.PathChanged) {
@@ -165,13 +186,14 @@ func (s *Session) HandlePathChange(event mediaplane.PathChanged) {
 	case mediaplane.PathLost:
 		// The client may have answered a superseded owner's offer, which does not list this node.
 		if s.isInherited && !s.moveTimer.IsSet() {
-			s.AwaitMove()
+			s.awaitMove()
 		}
 	case mediaplane.PathNominated:
 		if !s.isNominated {
 			s.isNominated, s.nominationDelay = true, s.config.Loop.Now().Sub(s.startTime)
 		}
 		s.moveTimer.Stop()
+		s.isMoveOverdue = false
 		isObsolete := func(previous mediaplane.ICEGeneration) bool { return previous.Generation < event.Generation }
 		if kept := slices.DeleteFunc(slices.Clone(s.state.PreviousICE), isObsolete); len(kept) < len(s.state.PreviousICE) {
 			s.state.PreviousICE = kept

@@ -70,8 +70,8 @@
 // more than one process has a fault, or the only node or gateway of a cluster that the run has started.
 //
 // A sender's own rejoin stops no clock. checks.rejoining_sender_violations says how many violations had no other cause.
-// failover.rejoins counts the affected receivers that rejoined, and failover.new_sessions those whose peer connection was
-// replaced.
+// failover.rejoins counts the affected receivers that rejoined, failover.ice_restarts those whose path needed an ICE restart,
+// and failover.new_sessions those whose peer connection was replaced. The restarts that only add a standby are not counted.
 //
 // # Promise 4, bitrate
 //

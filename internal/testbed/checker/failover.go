@@ -32,6 +32,8 @@ type Failover struct {
 	AudioGap, VideoGap time.Duration
 	// HasNewSession means that the rejoin replaced the peer connection.
 	HasRejoined, HasNewSession bool
+	// HasRestartedICE means that the media needed an ICE restart to return, with or without a rejoin.
+	HasRestartedICE bool
 	// MovedAt is when media first came on a new path because of the fault, or scenario.Forever.
 	MovedAt time.Duration
 }
@@ -136,8 +138,10 @@ func checkRecovery(audio, video recovery, window Span) error {
 
 // checkInterruption checks the promise from one instant, and adds the rejoins that followed it to the outcome.
 func (f *Failover) checkInterruption(at time.Duration, audio, video recovery) error {
+	window := Span{at, at + max(Aftermath, audio.gap, video.gap)}
+	f.HasRestartedICE = f.HasRestartedICE || slices.ContainsFunc(f.Subject.Record.RecoveryOffers, window.Contains)
 	for _, rejoin := range f.Subject.Record.Rejoins {
-		if rejoin.EndAt > at && rejoin.At < at+max(Aftermath, audio.gap, video.gap) {
+		if rejoin.EndAt > at && rejoin.At < window.End {
 			f.HasRejoined, f.HasNewSession = true, f.HasNewSession || rejoin.HasNewSession
 		}
 	}

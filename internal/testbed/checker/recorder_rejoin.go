@@ -37,6 +37,9 @@ func (r *Recorder) HandleServerMessage(message *protocol.ServerMessage) {
 	if message.Rejoin != nil || message.Offer != nil {
 		r.rejoinMessageAt = r.getElapsed()
 	}
+	if message.Offer != nil && message.Offer.IsRecovery {
+		r.record.RecoveryOffers = append(r.record.RecoveryOffers, r.getElapsed())
+	}
 	if rejoin := r.findOpenRejoin(); rejoin != nil && message.Offer != nil {
 		rejoin.OfferAt = r.getElapsed()
 	}

@@ -15,6 +15,7 @@ const keyframeRequestWindow = 3 * time.Second
 type Gaps struct {
 	Affected                     int      `json:"affected"`
 	Rejoins                      int      `json:"rejoins"`
+	ICERestarts                  int      `json:"ice_restarts"`
 	NewSessions                  int      `json:"new_sessions"`
 	AudioGapP50Millis            *float64 `json:"audio_gap_p50_ms"`
 	AudioGapP99Millis            *float64 `json:"audio_gap_p99_ms"`
@@ -161,6 +162,9 @@ func summarizeGaps(failovers []checker.Failover, faults []checker.Fault) Gaps {
 		video.addMillis(failover.VideoGap)
 		if failover.HasRejoined {
 			gaps.Rejoins++
+		}
+		if failover.HasRestartedICE {
+			gaps.ICERestarts++
 		}
 		if failover.HasNewSession {
 			gaps.NewSessions++

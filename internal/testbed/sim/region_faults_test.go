@@ -44,6 +44,7 @@ func TestFarStandbysTakeOverALostRegion(t *testing.T) {
 	_, result := runHealthyScenario(t, fmt.Sprintf(regionFaultScenario, "isolate"))
 	checkRange(t, "needless takeovers", float64(result.Failover.NeedlessTakeovers), 0, 0)
 	checkRange(t, "new sessions", float64(result.Failover.NewSessions), 0, 0)
+	checkRange(t, "ICE restarts", float64(result.Failover.ICERestarts), 0, 0)
 	checkRange(t, "longest audio gap, ms", *result.Failover.AudioGapMaxMillis, 1, 1500)
 }
 
