@@ -37,30 +37,36 @@ function parseRequest(packet) {
  * Runs in the page.
  * @param {string} sdp
  * @param {string} address
+ * @param {string} method
  */
-async function sendReport(sdp, address) {
-  const { sendSilenceReport } = await import(String('/sdk/silence-report.js'));
-  await sendSilenceReport({ sdp, silenceAddresses: [address] });
+async function sendReport(sdp, address, method) {
+  const { SilenceReporter } = await import(String('/sdk/silence-report.js'));
+  const reporter = new SilenceReporter();
+  reporter.handleOffer({ sdp, silenceAddresses: [address] });
+  reporter[method]();
+  reporter.close();
 }
 
 test('a report of silence is an ICE check that is signed for the node', async (context) => {
   const cluster = await Cluster.start(context);
   for (const [name, launchBrowser] of Object.entries({ Chromium: launchChromium, Firefox: launchFirefox })) {
     await context.test(`in ${name}`, async (subtest) => {
-      const socket = createSocket('udp4');
-      subtest.after(() => socket.close());
-      await once(socket.bind(0, '127.0.0.1'), 'listening');
-      /** @type {Buffer[]} */
-      const packets = [];
-      socket.on('message', (packet) => packets.push(packet));
       const page = await openPage(await launchBrowser(subtest));
       await page.goto(`${cluster.gatewayUrls[0]}/sdk/index.js`);
-      // A report may expire before a busy browser has sent it.
-      const packet = await waitUntil('a report has arrived', async () => {
-        if (packets.length === 0) await page.evaluate(sendReport, SDP, `127.0.0.1:${socket.address().port}`);
-        return packets[0];
-      });
-      assert.deepEqual(parseRequest(packet), { username: 'node+silent', isSigned: true });
+      for (const [method, username] of Object.entries({ reportSilence: 'node+silent', reportGap: 'node+gap' })) {
+        const socket = createSocket('udp4');
+        subtest.after(() => socket.close());
+        await once(socket.bind(0, '127.0.0.1'), 'listening');
+        /** @type {Buffer[]} */
+        const packets = [];
+        socket.on('message', (packet) => packets.push(packet));
+        // A report may expire before a busy browser has sent it.
+        const packet = await waitUntil('a report has arrived', async () => {
+          if (packets.length === 0) await page.evaluate(sendReport, SDP, `127.0.0.1:${socket.address().port}`, method);
+          return packets[0];
+        });
+        assert.deepEqual(parseRequest(packet), { username, isSigned: true });
+      }
     });
   }
 });

@@ -12,6 +12,7 @@ import { PathMonitor, SAMPLE_INTERVAL_MS } from './path-monitor.js';
 import { FIRST_SSRC, SSRCS_PER_EPOCH } from './protocol.js';
 import { MediaSession } from './session.js';
 import { isFromLiveOwner, PROBE_INTERVAL_MS, REPLY_TIMEOUT_MS } from './signalling.js';
+import { GAP_MS } from './silence-report.js';
 import { Watchdog } from './watchdog.js';
 import { WatchdogWorker } from './watchdog-worker.js';
 
@@ -63,6 +64,7 @@ export class MediaSupervisor {
   /** Whether this page can read the session's beacon. */
   #isReadingBeacons = false;
   #packetTime = 0;
+  #beaconTime = 0;
   /** False while #packetTime is that of the session's first offer. */
   #hasPacket = false;
   /** The #packetTime of the latest silence that the standbys were told of. */
@@ -207,7 +209,8 @@ export class MediaSupervisor {
     /** @type {(time: number, ssrc: number, beacon: Beacon) => void} */
     const handleBeacon = (time, ssrc, beacon) => {
       if (session.isClosed) return;
-      this.#recordPacket(performance.now());
+      this.#beaconTime = performance.now();
+      this.#recordPacket(this.#beaconTime);
       watchdog.handleBeacon(time, ssrc, beacon, this.#limitPausedTiles(monitor.getReception(time, ssrc, beacon)));
     };
     /** @type {SessionHandler} */
@@ -289,6 +292,9 @@ export class MediaSupervisor {
         if (!this.#isReadingBeacons) this.#raiseWatermarks(session, monitor);
         this.#handler.handleSample(sample);
       }
+      // A sample dates a packet up to SAMPLE_INTERVAL_MS too late, and a beacon dates itself.
+      const gapMs = time - (this.#isReadingBeacons ? this.#beaconTime : this.#packetTime);
+      if (!hasReceived && this.#hasPacket && gapMs >= GAP_MS) session.silenceReporter.reportGap();
       if (!this.#isReadingBeacons) this.#pollWatchdog(time);
       await worker.waitFor(hasReceived ? SAMPLE_INTERVAL_MS : POLL_INTERVAL_MS);
     }
@@ -332,7 +338,7 @@ export class MediaSupervisor {
     const mediaSilent = this.#isSilent && watchdog.isConnected && (this.#hasPacket || watchdog.isRejoining);
     if (mediaSilent && now - this.#packetTime >= PROBE_INTERVAL_MS && this.#reportedPacketTime !== this.#packetTime) {
       this.#reportedPacketTime = this.#packetTime;
-      this.#session?.reportSilence();
+      this.#session?.silenceReporter.reportSilence();
     }
     const needsOwner = needsGateway || !watchdog.isConnected;
     signalling?.probeGateway(mediaSilent, needsOwner, !this.#isSilentFor(REPLY_TIMEOUT_MS));

@@ -180,3 +180,4 @@ export function countRateUnits(messageBytes) {
 
 /** Appended to the node's ICE username fragment, it marks a check as a report that the client receives no media. */
 export const SILENCE_SUFFIX = '+silent';
+export const GAP_SUFFIX = '+gap';

@@ -24,7 +24,7 @@ import {
 } from './sdp.js';
 import { SectionFilter } from './section-filter.js';
 import { configureFallbackSender, configureSenders, replaceAudio, requestKeyframe } from './senders.js';
-import { sendSilenceReport } from './silence-report.js';
+import { SilenceReporter } from './silence-report.js';
 import { createPeerConnection } from './support.js';
 
 /** Covers a TURN allocation over TLS, five round trips. One that never completes delays a standby's checks by this much. */
@@ -56,6 +56,7 @@ const REFRESH_INTERVAL_MS = 100;
 export class MediaSession {
   id;
   connection = createPeerConnection({ bundlePolicy: 'max-bundle' });
+  silenceReporter = new SilenceReporter();
   #cameraCodec;
   #handler;
   /** Serializes every change to the connection. */
@@ -243,12 +244,8 @@ export class MediaSession {
     });
   }
 
-  /** Tells the standbys in other regions that the media has stopped. */
-  reportSilence() {
-    if (this.#offer) void sendSilenceReport(this.#offer);
-  }
-
   close() {
+    this.silenceReporter.close();
     this.connection.close();
   }
 
@@ -270,6 +267,7 @@ export class MediaSession {
     const isRelayed = offer.epoch === this.#appliedEpoch && this.#getSelectedPair()?.local.type === 'relay';
     this.#answerSdp = await this.#negotiate(isRelayed ? this.#deferCandidates(offer) : offer.sdp);
     this.#offer = offer;
+    this.silenceReporter.handleOffer(offer);
     this.#standbys = listStandbyOffers(offer);
     this.#appliedEpoch = offer.epoch;
     if (!isFirstOffer) return;

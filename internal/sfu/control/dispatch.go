@@ -173,7 +173,7 @@ func (n *Node) HandleEvent(event mediaplane.Event) {
 	case mediaplane.PathMeasured:
 		n.handlePathMeasured(event)
 	case mediaplane.SilenceReported:
-		n.handleSilenceReport(event.Key)
+		n.handleSilenceReport(event)
 	case mediaplane.ClientsResponded:
 		if standby := n.getStandbyRoom(event.Room); standby != nil {
 			standby.handleClientResponse(event.MemberID)

@@ -36,6 +36,10 @@ func (n *Node) watchOwner(address string) *ownerWatch {
 }
 
 func (n *Node) checkOwners() {
+	// Reports can precede the silence of the region's last peer.
+	for watch := range n.ownerWatches.IterateValues() {
+		watch.announceRegionLoss()
+	}
 	for _, watch := range n.ownerWatches.ListValues() {
 		watch.checkOwner()
 		watch.checkClientsOfDrainingOwner()
@@ -101,25 +105,51 @@ func (s *standbyRoom) handleClientResponse(id protocol.MemberID) {
 	s.watch.checkOwner()
 }
 
-// handleSilenceReport also tells the peers, since the clients that this node takes over report to no gateway.
-func (n *Node) handleSilenceReport(key mediaplane.SessionKey) {
-	if s := n.getStandbyRoom(key.Room); s != nil && s.watch.detector.HandleSilenceReport(key) {
-		envelope := &wire.Envelope{SilentOwners: []string{s.owner.Address}}
-		for _, peer := range n.monitor.ListPeers() {
-			n.send(peer.Address, envelope)
+func (n *Node) handleSilenceReport(report mediaplane.SilenceReported) {
+	s := n.getStandbyRoom(report.Key.Room)
+	if s == nil {
+		return
+	}
+	if s.watch.detector.RecordSilenceReport(report); s.watch.announceRegionLoss() {
+		n.checkOwners()
+	}
+}
+
+// announceRegionLoss returns true if the clients' reports have just shown the loss of the owner's region.
+// It tells the peers, since the clients that this node takes over report to no gateway.
+func (w *ownerWatch) announceRegionLoss() bool {
+	n := w.node
+	if !w.detector.HasNewRegionLoss(n.iterateDetectors) {
+		return false
+	}
+	envelope := &wire.Envelope{SilentOwners: []string{w.peer.Address}}
+	for _, peer := range n.monitor.ListPeers() {
+		n.send(peer.Address, envelope)
+	}
+	n.recordSilentOwners(envelope.SilentOwners)
+	return true
+}
+
+func (n *Node) iterateDetectors(yield func(*detector.OwnerWatch) bool) {
+	for watch := range n.ownerWatches.IterateValues() {
+		if !yield(watch.detector) {
+			return
 		}
-		n.handleSilentRooms(nil, envelope.SilentOwners)
 	}
 }
 
 // handleSilentRooms takes a report that the clients of owners have lost their media.
 func (n *Node) handleSilentRooms(names, owners []string) {
 	n.lookups.HandleMediaLoss(names)
+	n.recordSilentOwners(owners)
+	n.checkOwners()
+}
+
+func (n *Node) recordSilentOwners(owners []string) {
 	n.cluster.RecordSilentOwners(owners)
 	if slices.ContainsFunc(owners, func(address string) bool { return n.ownerWatches.Get(address) != nil }) {
 		n.cluster.RecordClientSilence()
 	}
-	n.checkOwners()
 }
 
 // HasOpenSession implements detector.Clients.

@@ -52,8 +52,8 @@ type OwnerWatch struct {
 	suspicionTime, inquiryTime eventloop.Time
 	// regionVerdictTime is the request time of the latest verdict of a node in the owner's region.
 	regionVerdictTime eventloop.Time
-	// reportTimes holds the latest report of silence of each client, within EvidenceLifetime.
-	reportTimes map[mediaplane.SessionKey]eventloop.Time
+	// These hold the clients' reports to this node.
+	silenceTimes, gapTimes reportTimes
 	// These are the first and the latest client check during the owner's media silence, and when
 	// the responses sufficed, or 0.
 	silenceCheckStartTime, silenceCheckTime, silenceResponseTime eventloop.Time
@@ -76,7 +76,9 @@ type OwnerWatch struct {
 
 // NewOwnerWatch starts to watch the owner whose heartbeats peer describes.
 func NewOwnerWatch(cluster *Cluster, peer *liveness.Peer, probes Probes) *OwnerWatch {
-	return &OwnerWatch{cluster: cluster, peer: peer, probes: probes, startTime: cluster.Loop.Now()}
+	return &OwnerWatch{
+		cluster: cluster, peer: peer, probes: probes, startTime: cluster.Loop.Now(), silenceTimes: reportTimes{}, gapTimes: reportTimes{},
+	}
 }
 
 // AddReplica starts to watch over replica for owner. The replica may come from the watch of an earlier owner.
@@ -106,8 +108,9 @@ func (w *OwnerWatch) HandleWitnessReply(witness string, reply *wire.WitnessReply
 
 // ownerEvidence is what is known of the owner, whichever room is judged.
 type ownerEvidence struct {
-	isSuspected, isDead, hasLostClients bool
-	silence                             time.Duration
+	isSuspected, isDead, hasLostClients    bool
+	isRegionSuspected, hasFailedWithRegion bool
+	silence                                time.Duration
 }
 
 // Advance sends the probes that are due, and yields each room whose verdict is not Wait. The caller runs it
@@ -131,6 +134,10 @@ func (w *OwnerWatch) collectEvidence() ownerEvidence {
 	if isSuspected && w.cluster.Loop.Now().Sub(w.inquiryTime) >= inquiryInterval {
 		w.askWitnesses()
 	}
+	isRegionSuspected := isSuspected && w.isRegionSuspected()
+	if isRegionSuspected {
+		w.probeRegion()
+	}
 	w.advanceSilenceCheck()
 	hasLostClients := w.hasLostClients()
 	if hasLostClients && w.mayHaveLostClientsToPeer() {
@@ -139,7 +146,10 @@ func (w *OwnerWatch) collectEvidence() ownerEvidence {
 	}
 	// Two closed connections mean that no process is left to take the rooms from.
 	isDead := w.peer.IsClosed && w.hasVerdict(wire.VerdictClosed)
-	return ownerEvidence{isSuspected: isSuspected, isDead: isDead, hasLostClients: hasLostClients, silence: w.getWitnessedSilence()}
+	return ownerEvidence{
+		isSuspected: isSuspected, isDead: isDead, hasLostClients: hasLostClients, silence: w.getWitnessedSilence(),
+		isRegionSuspected: isRegionSuspected, hasFailedWithRegion: isSuspected && w.hasFailedWithRegion(),
+	}
 }
 
 // hasVerdict reports whether a witness has recently given verdict, and nobody has heard the owner since it was asked.

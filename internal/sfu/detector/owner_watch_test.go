@@ -240,7 +240,8 @@ func TestVerdictOnAnOwnerThatStopsAnswering(t *testing.T) {
 		// Each client sends its report twice.
 		for index := range 2 * f.reporterCount {
 			f.loop.RunAfter(400*time.Millisecond, func() {
-				if f.watch.HandleSilenceReport(mediaplane.SessionKey{MemberID: protocol.MemberID(index / 2)}) {
+				f.watch.RecordSilenceReport(mediaplane.SilenceReported{Key: mediaplane.SessionKey{MemberID: protocol.MemberID(index / 2)}})
+				if f.watch.HasNewRegionLoss(slices.Values([]*detector.OwnerWatch{f.watch})) {
 					f.cluster.RecordSilentOwners([]string{"owner"})
 				}
 			})

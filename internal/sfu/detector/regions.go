@@ -1,12 +1,10 @@
 package detector
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
-	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 )
 
 // From outside, a region that is cut off from the others looks like a lost one, while its clients still have their
@@ -34,24 +32,6 @@ func (c *Cluster) RecordSilentOwners(addresses []string) {
 			c.regionLossTimes[region] = now
 		}
 	}
-}
-
-// HandleSilenceReport takes the report that the client of key has sent to this node. It returns true if that makes it at least
-// half of the owner's clients, and the owner's region is silent too. The caller then passes the owner to RecordSilentOwners.
-func (w *OwnerWatch) HandleSilenceReport(key mediaplane.SessionKey) (isRegionLost bool) {
-	if w.reportTimes == nil {
-		w.reportTimes = map[mediaplane.SessionKey]eventloop.Time{}
-	}
-	w.reportTimes[key] = w.cluster.Loop.Now()
-	maps.DeleteFunc(w.reportTimes, func(_ mediaplane.SessionKey, reportTime eventloop.Time) bool { return !w.isRecent(reportTime) })
-	if len(w.reportTimes) < MinAffectedCount || w.hasClientReport() || !w.cluster.IsRegionSilent(w.getRegion()) {
-		return false
-	}
-	clientCount := 0
-	for r := range w.replicas.IterateValues() {
-		clientCount += r.clients.CountCheckableClients()
-	}
-	return 2*len(w.reportTimes) >= clientCount
 }
 
 // RecordRegionReply ends the reports about the region of the node at address, if that has answered
@@ -110,4 +90,29 @@ func (w *OwnerWatch) isLostWithRegion(address string) bool {
 		!slices.ContainsFunc(w.cluster.listRegionPeers(region), func(peer *liveness.Peer) bool {
 			return peer.AnsweredTime >= min(w.peer.GetSilenceStart(), w.suspicionTime)
 		})
+}
+
+// isRegionSuspected reports whether the owner is in another region, where no node has answered a later heartbeat than the owner's first unanswered one.
+func (w *OwnerWatch) isRegionSuspected() bool {
+	region := w.getRegion()
+	return region != w.cluster.Region && !slices.ContainsFunc(w.cluster.listRegionPeers(region), func(peer *liveness.Peer) bool {
+		return peer.AnsweredTime.Add(w.peer.RoundTrip) > w.peer.GetSilenceStart()
+	})
+}
+
+// probeRegion makes the silence of the owner's region measurable, since its other nodes get few heartbeats.
+func (w *OwnerWatch) probeRegion() {
+	for _, peer := range w.cluster.listRegionPeers(w.getRegion()) {
+		if peer.GetSilenceStart() == eventloop.Never {
+			peer.SendHeartbeat()
+		}
+	}
+}
+
+// hasFailedWithRegion reports whether the owner is silent together with the other nodes and the clients of its region, while
+// this node has input. Neither a stall of the owner nor a late segment explains that, and a witness could add nothing.
+func (w *OwnerWatch) hasFailedWithRegion() bool {
+	c, region, delay := w.cluster, w.getRegion(), w.peer.GetDelay()
+	return region != c.Region && w.hasClientReport() && delay+tickTolerance >= SuspicionTimeout+c.Monitor.GetStarvationDelay() &&
+		c.Monitor.GetRunningTime().Sub(c.receiveTime) < delay-InquiryDelay && len(c.listRegionPeers(region)) > 1 && c.IsRegionSilent(region)
 }

@@ -62,7 +62,7 @@ func (r *Replica) advance(evidence ownerEvidence, store StoreState) Verdict {
 	}
 	hasRestarted := r.hasOwnerRestarted()
 	isCertain := evidence.isDead || hasRestarted || evidence.hasLostClients
-	isSilent := evidence.silence >= r.getSuspicionTimeout()+w.cluster.Monitor.GetStarvationDelay()
+	isSilent := evidence.hasFailedWithRegion || evidence.silence >= r.getSuspicionTimeout()+w.cluster.Monitor.GetStarvationDelay()
 	hasFailed := isCertain || isSilent && w.hasClientReport()
 	if isSilent && !hasFailed {
 		w.advanceContactProof()
@@ -87,8 +87,8 @@ func (r *Replica) advance(evidence ownerEvidence, store StoreState) Verdict {
 	if hasFailed && r.hasTurn() && (isCertain || r.canReachClients()) {
 		return TakeOver
 	}
-	// The first standby checks ahead of the verdicts, but only once: a node that receives nothing never gets one.
-	if isSilent || evidence.isSuspected && !r.isSecond && r.checkTime < peer.GetSilenceStart() {
+	// The standby whose turn it would be checks ahead of the verdicts, but only once: a node that receives nothing never gets one.
+	if isSilent || (evidence.isSuspected && !r.isSecond || evidence.isRegionSuspected) && r.checkTime < peer.GetSilenceStart() {
 		r.CheckClients()
 	}
 	return Wait

@@ -77,7 +77,11 @@ type ClientsResponded struct {
 }
 
 // SilenceReported means that the client of a standby's session receives no media. Clients repeat the report.
-type SilenceReported struct{ Key SessionKey }
+type SilenceReported struct {
+	Key SessionKey
+	// IsGap means that the report has protocol.GapSuffix.
+	IsGap bool
+}
 
 // ProbeReply answers Probe. Its totals are cumulative.
 type ProbeReply struct {

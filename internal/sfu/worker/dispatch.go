@@ -63,6 +63,7 @@ func (w *Worker) dispatchPacket(source ice.Endpoint, packet []byte) (isRedirecte
 
 func (w *Worker) dispatchRequest(source ice.Endpoint, request ice.Message, packet []byte) (isRedirected bool) {
 	username, isSilenceReport := bytes.CutSuffix(request.LocalUsername, []byte(protocol.SilenceSuffix))
+	username, isGapReport := bytes.CutSuffix(username, []byte(protocol.GapSuffix))
 	sessions := w.sessionsByUsername[string(username)]
 	if len(sessions) == 0 {
 		return w.countUnlessRedirected(w.config.Router.RedirectByUsername(username, source, packet))
@@ -72,8 +73,8 @@ func (w *Worker) dispatchRequest(source ice.Endpoint, request ice.Message, packe
 		w.totals.Dropped.RateLimited++
 		return false
 	}
-	if isSilenceReport {
-		s.handleSilenceReport(username)
+	if isSilenceReport || isGapReport {
+		s.handleSilenceReport(username, isGapReport)
 		return false
 	}
 	if !s.agent.HandleRequest(source, request) {
@@ -95,13 +96,17 @@ func (w *Worker) dispatchRequest(source ice.Endpoint, request ice.Message, packe
 const minSilenceReportInterval = 80 * time.Millisecond
 
 // handleSilenceReport creates no pair, since a browser sends the report from another socket than the session's.
-func (s *session) handleSilenceReport(username []byte) {
+func (s *session) handleSilenceReport(username []byte, isGap bool) {
+	reportTime := &s.silenceReportTime
+	if isGap {
+		reportTime = &s.gapReportTime
+	}
 	switch now := s.worker.config.Loop.Now(); {
 	case !s.agent.VerifyRequest(username):
 		s.worker.totals.Dropped.Authentication++
-	case !s.room.isOwner() && now.Sub(s.silenceReportTime) >= minSilenceReportInterval:
-		s.silenceReportTime = now
-		s.worker.config.Emit(mediaplane.SilenceReported{Key: s.description.Key})
+	case !s.room.isOwner() && now.Sub(*reportTime) >= minSilenceReportInterval:
+		*reportTime = now
+		s.worker.config.Emit(mediaplane.SilenceReported{Key: s.description.Key, IsGap: isGap})
 	}
 }
 

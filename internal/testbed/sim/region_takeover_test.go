@@ -1,0 +1,29 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+)
+
+// regionalCallsScenario has only rooms within the region eu. It takes the links and the faults.
+const regionalCallsScenario = `{duration: 20s, links: {link: %s},
+cluster: {regions: {us: 2, eu: 2, in: 2}, zones: 2, region_rtt: {us-eu: 90ms, eu-in: 140ms, us-in: 200ms}},
+rooms: [{count: 12, size: 4, cameras: 0, links: link, regions: {eu: 1}, join: {over: 2s}}], faults: [%s]}`
+
+func TestGapReportsShortenTheAudioGapAfterTheLossOfARegion(t *testing.T) {
+	t.Parallel()
+	_, result := runHealthyScenario(t, fmt.Sprintf(regionalCallsScenario, goodLink, `{at: 8s, action: isolate, target: "region:eu", recover_after: 4s}`))
+	checkRange(t, "median audio gap, ms", *result.Failover.AudioGapP50Millis, 1, 550)
+	checkRange(t, "longest audio gap, ms", *result.Failover.AudioGapMaxMillis, 1, 650)
+}
+
+func TestGapsOfLossyLinksMoveNoRoomOfACutOffRegion(t *testing.T) {
+	t.Parallel()
+	const lossyLink = `{rtt: [60ms, 160ms], loss: 15%, burst_length: 4, down: {rate: 2Mbps}, up: {rate: 2Mbps}}`
+	verdict, _ := runHealthyScenario(t, fmt.Sprintf(regionalCallsScenario, lossyLink, `{at: 8s, action: isolate-peers, target: "region:eu", recover_after: 4s}`))
+	for _, subject := range verdict.Subjects {
+		if paths := subject.Record.Paths; len(paths) != 1 {
+			t.Errorf("%s: expected one path, actual %+v", subject.Identity, paths)
+		}
+	}
+}
