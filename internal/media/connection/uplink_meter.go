@@ -7,13 +7,15 @@ import (
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/media/rtppacket"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/platform/prefetch"
 )
 
 // UplinkMeter finds the uplink's losses in the gaps of sequence numbers.
 type UplinkMeter struct {
-	Meter
 	// Firefox's audio has no transport sequence numbers, so its RTP sequence numbers count instead.
 	transportSequences, audioSequences rtppacket.Unwrapper
+	Meter
+
 	// gaps holds the latest ones, and gapCount counts all.
 	gaps     [8]sequenceGap
 	gapCount uint
@@ -53,6 +55,9 @@ func (m *UplinkMeter) AddPacket(now eventloop.Time, header *rtppacket.Header, si
 	}
 	m.AddArrival(int(sentCount), size)
 }
+
+// PrefetchCounts prefetches what AddPacket touches for a packet in order.
+func (m *UplinkMeter) PrefetchCounts() { prefetch.Fields(m, &m.previous) }
 
 // isReordered reports whether sequence lies in a gap that opened after minOpenTime.
 func (m *UplinkMeter) isReordered(sequence int64, minOpenTime eventloop.Time) bool {

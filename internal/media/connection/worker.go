@@ -46,6 +46,7 @@ type Worker struct {
 	PayloadPrefix [rtppacket.RTXHeaderSize]byte
 	PaddedPayload []byte
 	Sequences     []uint16
+	PacketResults []bwe.PacketResult
 }
 
 // HasNoInput reports whether the worker receives nothing. What video it still has is stale, and would delay the

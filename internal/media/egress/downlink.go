@@ -32,21 +32,22 @@ const (
 
 // downlink chooses what one receiver is sent next, within its estimate.
 type downlink struct {
-	receiver *Receiver
-	batch    frameBatch
-	// upgradeTime is the earliest upgrade of any tile.
-	upgradeTime eventloop.Time
-	// withholdTime is when video was first withheld for lack of feedback, or 0.
-	withholdTime eventloop.Time
-	// overlapDuration is how long after the connection video waits for the previous owner's to end, or 0.
-	overlapDuration time.Duration
-	delivery        transmit.DeliveryRun
+	delivery transmit.DeliveryRun
 	// speechTime is the capture time of the latest speech that the client has acknowledged after the end of the delivery term.
 	speechTime eventloop.Time
 	// replicatedEstimate is that of the latest replica, or 0 once another has been requested.
 	replicatedEstimate bwe.Bitrate
-	parity             parityWindow
-	repair             repairer
+	// withholdTime is when video was first withheld for lack of feedback, or 0.
+	withholdTime eventloop.Time
+
+	// upgradeTime is the earliest upgrade of any tile.
+	upgradeTime eventloop.Time
+	// overlapDuration is how long after the connection video waits for the previous owner's to end, or 0.
+	overlapDuration time.Duration
+	parity          parityWindow
+	repair          repairer
+	receiver        *Receiver
+	batch           frameBatch
 
 	transmit.Link
 }

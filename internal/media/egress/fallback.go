@@ -49,8 +49,6 @@ const (
 
 // fallbackState relates the two streams of a tile.
 type fallbackState struct {
-	// parent is nil except for a fallback stream. fallback is nil unless the tile holds a fallback slot.
-	parent, fallback *tile
 	// timeline is the mapping that all streams of the tile share. A fallback stream uses its parent's.
 	timeline capture.Mapping
 	// alignedTimestamp is where timeline last changed to a clock that no sender reports related to the previous one.

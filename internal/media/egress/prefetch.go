@@ -20,31 +20,48 @@ const (
 	reportedPacketCount = 32
 )
 
-func prefetchTiles(tiles []*tile) {
+// These are the leading bytes of a tile that an offer, a send and an allocation touch.
+const (
+	tileOfferSize      = unsafe.Offsetof(tile{}.deadlineState)
+	tileSendSize       = unsafe.Offsetof(tile{}.fallbackState) + unsafe.Offsetof(fallbackState{}.coverUntil)
+	tileAllocationSize = unsafe.Offsetof(tile{}.sentIDs)
+)
+
+func prefetchTiles(tiles []*tile, size uintptr) {
 	for _, t := range tiles {
-		prefetch.Prefix(t, unsafe.Offsetof(t.sentIDs))
+		prefetch.Prefix(t, size)
 	}
 }
 
 // prefetchOffers prefetches what OfferFrame touches for f.
 func prefetchOffers(tiles []*tile, f *frames.Frame) {
-	prefetchTiles(tiles)
+	prefetchTiles(tiles, tileOfferSize)
 	for _, t := range tiles {
-		if r := t.receiver; t.layer == f.Layer && r != nil {
-			prefetch.Spare(t.queue, 1)
-			prefetch.Fields(r, &r.Config)
-			prefetch.Fields(&r.view, &r.view.slots)
-			prefetch.Fields(&r.downlink, &r.downlink.upgradeTime)
-			prefetch.Fields(&r.downlink.Link, &r.downlink.History)
-			r.downlink.Estimator.PrefetchOutputs()
+		if t.layer == f.Layer {
+			t.prefetchOffer()
 		}
+	}
+}
+
+// prefetchOffer follows the pointers from a tile that accepts a frame.
+func (t *tile) prefetchOffer() {
+	if r := t.receiver; r != nil {
+		prefetch.Spare(t.queue, 1)
+		prefetch.Prefix(t.parent, 1)
+		prefetch.Prefix(r, 1)
+		prefetch.Object(&r.Shedding)
+		prefetch.Fields(&r.view, &r.view.slots)
+		prefetch.Fields(&r.downlink.receiver, &r.downlink.Demand)
+		r.downlink.Estimator.PrefetchQueueDelay()
 	}
 }
 
 // prefetchSendState is stage 0 of everything that sends to r.
 func (r *Receiver) prefetchSendState() {
 	if r != nil {
-		prefetch.Fields(r, &r.downlink.Packets)
+		prefetch.Fields(r, &r.SizeLimits)
+		prefetch.Fields(&r.view, &r.view.sharpSlots)
+		prefetch.Fields(&r.downlink.upgradeTime, &r.downlink.StallBudget)
 		r.audio.PrefetchResends()
 		r.downlink.Estimator.PrefetchOutputs()
 	}
@@ -62,11 +79,9 @@ func prefetchSends(receivers []*Receiver, speaker *ingest.Microphone) {
 	for _, r := range receivers {
 		d := &r.downlink
 		r.output.Prefetch(0, false)
-		d.PrefetchRecords(burstPacketCount)
+		d.PrefetchRecords(min(2+len(r.view.pending)+r.view.queuedBytes/frames.MaxPayloadSize, 2*burstPacketCount))
 		if !d.batch.isEnabled {
-			prefetch.Ring(d.Packets[:], d.History.GetNextSequence()-redundancySpan/2, redundancySpan/2)
-			prefetch.Slice(d.repair.video)
-			prefetch.Slice(r.view.slots)
+			d.prefetchRepairs(0)
 		}
 		prefetch.Slice(r.view.pending)
 		if r.view.queuedBytes > 0 {
@@ -78,7 +93,10 @@ func prefetchSends(receivers []*Receiver, speaker *ingest.Microphone) {
 	}
 	for _, r := range receivers {
 		r.output.Prefetch(1, false)
-		prefetchTiles(r.view.pending)
+		prefetchTiles(r.view.pending, tileSendSize)
+		if !r.downlink.batch.isEnabled {
+			r.downlink.prefetchRepairs(1)
+		}
 		if speaker != nil {
 			r.audio.PrefetchFrame(2, speaker)
 		}
@@ -86,6 +104,9 @@ func prefetchSends(receivers []*Receiver, speaker *ingest.Microphone) {
 	for stage := range tileQueueStageCount {
 		for _, r := range receivers {
 			r.output.Prefetch(2+stage, false)
+			if !r.downlink.batch.isEnabled {
+				r.downlink.prefetchRepairs(2 + stage)
+			}
 			for _, t := range r.view.pending {
 				if len(t.queue) > 0 && t.slot != nil {
 					t.prefetchQueue(stage)
@@ -95,6 +116,64 @@ func prefetchSends(receivers []*Receiver, speaker *ingest.Microphone) {
 	}
 }
 
+// prefetchRepairs runs one stage, of 0 to 4, for the retransmissions, parity and duplicates of an unbatched receiver.
+// Stage 0 follows prefetchSendState.
+func (d *downlink) prefetchRepairs(stage int) {
+	r := d.receiver
+	now := r.engine.Loop.Now()
+	isParityDue := d.parity.isDue(now)
+	switch stage {
+	case 0:
+		prefetch.Slice(d.repair.video)
+		prefetch.Slice(d.parity.sequences)
+		r.audio.PrefetchSlots()
+		if d.Probe.ID != 0 || d.IsLimited() && d.Fill.GetBacklog(now) == 0 {
+			prefetch.Ring(d.Packets[:], d.History.GetNextSequence()-redundancySpan/2, redundancySpan/2)
+			prefetch.Slice(r.view.slots)
+		}
+		return
+	case 1:
+		r.audio.PrefetchSources()
+	}
+	for _, request := range d.repair.video[:min(len(d.repair.video), burstPacketCount)] {
+		if request.dueTime <= now {
+			d.prefetchSentPacket(stage-1, request.sequence)
+		}
+	}
+	if isParityDue {
+		for _, sequence := range d.parity.sequences {
+			d.prefetchSentPacket(stage-1, sequence)
+		}
+	}
+}
+
+// prefetchSentPacket runs one stage, of 0 to 3, that follows the pointers from the record of a video packet to its payload.
+func (d *downlink) prefetchSentPacket(stage int, sequence uint16) {
+	record, slots := &d.Packets[sequence%transmit.HistorySize], d.receiver.view.slots
+	if stage == 0 {
+		prefetch.Object(record)
+		prefetch.Slice(slots)
+		return
+	}
+	if record.Kind != transmit.KindVideo || record.IsDelivered {
+		return
+	}
+	switch slot, pool := slots[record.Slot], &d.receiver.engine.ingest.Pool; stage {
+	case 1:
+		slot.prefetchState()
+		pool.PrefetchFrame(record.Frame)
+	case 2:
+		prefetch.Prefix(slot.tile, tileOfferSize)
+		if f := pool.FindFrame(record.Frame); f != nil {
+			prefetch.Slice(f.GetPayload(record.Cut, int(record.PacketIndex)))
+		}
+	}
+}
+
+func (s *videoSlot) prefetchState() {
+	prefetch.Prefix(s, unsafe.Sizeof(*s)-unsafe.Sizeof(s.TransportSequences))
+}
+
 const tileQueueStageCount = 3
 
 // prefetchQueue follows the pointers from the tile to the data of its first queued frame.
@@ -102,10 +181,12 @@ func (t *tile) prefetchQueue(stage int) {
 	switch slot := t.slot; stage {
 	case 0:
 		prefetch.Object(&t.queue[0])
-		prefetch.Prefix(t.track, unsafe.Offsetof(t.track.RemoteDemand))
-		prefetch.Prefix(slot, unsafe.Sizeof(*slot)-unsafe.Sizeof(slot.TransportSequences))
+		prefetch.Prefix(t.track, unsafe.Offsetof(t.track.Track)+unsafe.Offsetof(t.track.Cache))
+		slot.prefetchState()
+		prefetch.Prefix(t.parent, tileSendSize)
+		prefetch.Prefix(t.fallback, unsafe.Offsetof(t.paused))
 	case 1:
-		prefetch.Object(t.queue[0].Frame)
+		t.queue[0].Frame.PrefetchFields()
 		slot.PrefetchNext()
 		prefetch.Object(&t.receiver.view.slots[slot.Index])
 	case 2:
@@ -126,8 +207,15 @@ func (t *track) PrefetchOffer(stage, layer int) {
 	case stage == 0:
 		prefetch.Slice(tiles)
 	case t.tileCounts[layer] > 0:
-		prefetchTiles(tiles)
+		prefetchTiles(tiles, tileOfferSize)
 	}
+}
+
+// PrefetchState is stage 0 of a tick.
+func (r *Receiver) PrefetchState() {
+	prefetch.Fields(r, &r.downlink.Estimator)
+	r.audio.PrefetchResends()
+	r.downlink.Estimator.PrefetchOutputs()
 }
 
 // PrefetchFeedback runs one stage, of 0 to 2, for imminent transport feedback.
@@ -135,13 +223,14 @@ func (r *Receiver) PrefetchFeedback(stage int) {
 	d := &r.downlink
 	switch stage {
 	case 0:
-		r.prefetchSendState()
-		d.Estimator.PrefetchModel(0)
+		r.PrefetchState()
+		d.Estimator.PrefetchModel(0, 0)
 	case 1:
-		d.Estimator.PrefetchModel(1)
-		d.History.PrefetchInFlight()
 		start := d.History.GetFlightStart()
+		d.Estimator.PrefetchModel(1, int(min(d.History.GetNextSequence()-start, reportedPacketCount)))
+		d.History.PrefetchInFlight()
 		prefetch.Ring(d.Packets[:], start, d.History.GetNextSequence()-start)
+		r.audio.PrefetchSlots()
 		prefetch.Slice(r.view.slots)
 	case 2:
 		previous, start := -1, d.History.GetFlightStart()
@@ -155,7 +244,7 @@ func (r *Receiver) PrefetchFeedback(stage int) {
 	}
 }
 
-// PrefetchAllocation runs one stage, of 0 to 2, for an imminent allocation.
+// PrefetchAllocation runs one stage, of 0 to 3, for an imminent allocation.
 func (r *Receiver) PrefetchAllocation(stage int) {
 	switch v := &r.view; stage {
 	case 0:
@@ -163,13 +252,33 @@ func (r *Receiver) PrefetchAllocation(stage int) {
 		prefetch.Slice(v.states)
 		prefetch.Slice(v.allocation.order)
 		prefetch.Slice(v.allocation.tiles)
+		r.audio.PrefetchSlots()
 	case 1:
-		prefetchTiles(v.tiles)
+		prefetchTiles(v.tiles, tileAllocationSize)
+		r.audio.PrefetchSources()
 	case 2:
 		for _, t := range v.tiles {
-			prefetch.Object(t.track)
-			prefetch.Prefix(t.slot, 1)
-			prefetch.Prefix(t.fallback, unsafe.Offsetof(t.sentIDs))
+			t.prefetchAllocation()
+			prefetch.Prefix(t.fallback, tileAllocationSize)
 		}
+	case 3:
+		for _, t := range v.tiles {
+			if sender := t.track.Sender; sender != nil {
+				sender.PrefetchSummary()
+			}
+			if t.fallback != nil {
+				t.fallback.prefetchAllocation()
+			}
+		}
+	}
+}
+
+func (t *tile) prefetchAllocation() {
+	if source := t.track; source != nil {
+		source.PrefetchHeader()
+		source.PrefetchLayers()
+	}
+	if slot := t.slot; slot != nil {
+		prefetch.Object(&slot.Index)
 	}
 }

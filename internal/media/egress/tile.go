@@ -42,17 +42,15 @@ const (
 )
 
 // tile forwards one track to one receiver.
+// An offer reads the fields before deadlineState, and a send those before coverUntil; see prefetch.go.
 type tile struct {
-	view *view
 	// receiver is view.receiver, without a cache miss on view.
 	receiver *Receiver
-	track    *track
-	height   int
-
-	target allocator.Target
-	paused protocol.PauseReason
+	// parent is nil except for a fallback stream. fallback is nil unless the tile holds a fallback slot.
+	parent, fallback *tile
 	// layer is the layer whose frames are accepted, or -1 until a keyframe.
-	layer int
+	layer  int
+	target allocator.Target
 	// hasPictureLoss means that the receiver cannot decode what it has been sent.
 	hasPictureLoss bool
 	// hasInheritedPicture means that the previous owner played the tile, and this one has sent it nothing.
@@ -65,32 +63,38 @@ type tile struct {
 	omitsHistory bool
 	// snapshotUrgency is the need of a paused tile for a keyframe.
 	snapshotUrgency keyframe.Urgency
-	backoff         backoff.Upgrade
-	stopTime        eventloop.Time
-	// pauseTime is when the target last changed between paused and playing.
-	pauseTime eventloop.Time
-	// pictureTime is when a paused tile was first sent recent frames again, or 0.
-	pictureTime eventloop.Time
-	// keyframeWaitTime is when the queue last waited for a keyframe of the target layer. That wait makes no base frame overdue.
-	keyframeWaitTime eventloop.Time
-	// rampStartTime is when the tile was last sent a base frame before its first delivered keyframe after a takeover, or 0.
-	rampStartTime eventloop.Time
-	progress      tileProgress
-	fallbackState
-	deadlineState
 
-	// slot carries the tile; it moves to nextSlot at a keyframe.
-	slot     *videoSlot
-	nextSlot *videoSlot
-
+	track       *track
+	view        *view
 	queue       []queuedFrame
 	queuedBytes int
 	// packetIndex is the next packet of queue[0].
 	packetIndex int
+	// slot carries the tile; it moves to nextSlot at a keyframe.
+	slot *videoSlot
+
+	deadlineState
+	paused protocol.PauseReason
+	// pictureTime is when a paused tile was first sent recent frames again, or 0.
+	pictureTime eventloop.Time
+	// keyframeWaitTime is when the queue last waited for a keyframe of the target layer. That wait makes no base frame overdue.
+	keyframeWaitTime eventloop.Time
+	progress         tileProgress
 	// sent is the latest picture that was sent in full.
 	sent frames.Position
+	// rampStartTime is when the tile was last sent a base frame before its first delivered keyframe after a takeover, or 0.
+	rampStartTime eventloop.Time
+	fallbackState
+
+	height   int
+	backoff  backoff.Upgrade
+	stopTime eventloop.Time
+	// pauseTime is when the target last changed between paused and playing.
+	pauseTime eventloop.Time
+	nextSlot  *videoSlot
 	// idleReplayID is the track's latest frame at the latest replay for an idle screen.
 	idleReplayID frames.ID
+
 	// sentIDs holds the frames that were sent in full since the last keyframe.
 	sentIDs [sentWindow]frames.ID
 }

@@ -23,12 +23,14 @@ const (
 
 // track is a track with the tiles of one room that show it. It is that track's audience.
 type track struct {
-	ingest.Track
-
+	// These fields precede Track, so that ingest prefetches them with its first ones.
 	tiles []*tile
 	// tileCounts holds the tiles that accept each layer.
 	tileCounts [allocator.LayerCount]int32
 	room       *Room
+
+	ingest.Track
+
 	// detachedPositions holds the last picture of each member whose tile has ended since the cached chain began.
 	detachedPositions map[protocol.MemberID]frames.Position
 }

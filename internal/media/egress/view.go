@@ -30,20 +30,23 @@ const takeoverPairingDelay = 4 * time.Second
 // view holds a receiver's tiles and the video slots that carry them.
 type view struct {
 	receiver *Receiver
-	tiles    []*tile
 	// queuedBytes is the sum over the streams.
 	queuedBytes int
 	// pending includes every stream with a queue or with repairBytes. Reading the others would cost a cache miss each.
 	pending []*tile
 	// slots holds sharpSlots, and then the fallback slots.
-	slots, sharpSlots []*videoSlot
-	// fallbacks holds the fallback streams of the tiles, and streams both lists.
-	fallbacks, streams []*tile
+	slots []*videoSlot
+
+	tiles []*tile
 	// acceptsFallback means that the client merges a tile's two streams, and acceptsParity that it restores fallback
 	// frames from parity packets.
 	acceptsFallback, acceptsParity bool
 	// unsteadyUntil is when the downlink's latest loss or queue stops counting.
 	unsteadyUntil eventloop.Time
+
+	sharpSlots []*videoSlot
+	// fallbacks holds the fallback streams of the tiles, and streams both lists.
+	fallbacks, streams []*tile
 	// states is what the client was last told, and nil until the first report.
 	states      []protocol.TileState
 	audioDelays audio.Delays

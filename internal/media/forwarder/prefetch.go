@@ -19,26 +19,43 @@ type ExpectedPacket struct {
 
 // PrefetchPackets loads the state that the packets will touch into the CPU's cache.
 // Each loop is one stage; see package prefetch.
-func PrefetchPackets(packets []ExpectedPacket) {
+func (e *Engine) PrefetchPackets(packets []ExpectedPacket) {
+	if len(packets) == 0 {
+		return
+	}
+	prefetch.Object(e)
+	prefetch.Object(e.egress)
 	for index := range packets {
 		packets[index].prefetchParticipant()
 	}
+	// About every second packet starts a frame.
+	frameCount := (len(packets) + 1) / 2
+	e.ingest.Pool.PrefetchUnused(0, frameCount)
 	for index := range packets {
 		if p := packets[index].Participant; packets[index].IsRTCP {
 			p.receiver.PrefetchFeedback(1)
 		} else {
 			p.uplink.PrefetchRings(p.engine.worker.Loop.Now())
+			p.room.prefetchForPacket()
 		}
 	}
 	for index := range packets {
 		packets[index].prefetchStream()
 	}
+	e.ingest.Pool.PrefetchUnused(1, frameCount)
 	for stage := range ingest.VideoStreamStageCount {
 		for index := range packets {
 			if packet := &packets[index]; packet.stream != nil {
 				packet.stream.PrefetchAssembly(stage, packet.HasMarker)
 			}
 		}
+	}
+}
+
+func (r *Room) prefetchForPacket() {
+	if r != nil {
+		prefetch.Object(&r.egress)
+		prefetch.Object(&r.partitions.isSpread)
 	}
 }
 
@@ -64,7 +81,7 @@ func (e *ExpectedPacket) prefetchStream() {
 	} else {
 		var isAudio bool
 		if e.stream, isAudio = p.uplink.PrefetchStream(p.engine.worker.Loop.Now(), e.SSRC); isAudio {
-			prefetch.Object(p.room)
+			prefetch.Fields(&p.room.speakers, &p.room.partitions)
 		}
 	}
 }
@@ -73,7 +90,8 @@ func (e *ExpectedPacket) prefetchStream() {
 func prefetchTicks(group []*Participant, now eventloop.Time) {
 	for _, p := range group {
 		prefetch.Fields(p, &p.receiver)
-		p.receiver.PrefetchFeedback(0)
+		p.receiver.PrefetchState()
+		prefetch.Fields(&p.sampler.tileTime, &p.sampler.linkTime)
 		p.uplink.PrefetchTick(0, false)
 	}
 	for stage := range 4 {

@@ -34,10 +34,11 @@ type Cache struct {
 	// Chain is that of the lowest layer.
 	Chain
 
+	// Recent frames are kept for queues and retransmission, in order of expiry.
+	Recent   []*Frame
 	Pool     *Pool
 	IsScreen bool
-	// Recent frames are kept for queues and retransmission, in order of expiry.
-	Recent []*Frame
+
 	// Upper is the chain of a screen's upper layer. It is not renewed, since that would cost every viewer a keyframe each 14 s.
 	Upper Chain
 	// Tails holds, for each layer of a screen, the latest frames of upper temporal layers since its keyframe.

@@ -33,33 +33,32 @@ type ID uint32
 // Frame is the codec-independent model of one encoded frame. One copy serves
 // every receiver and every retransmission.
 type Frame struct {
+	// generation changes when the frame is recycled, which invalidates each Handle.
+	generation uint32
+	// poolIndex is the frame's index in Pool.slabs.
+	poolIndex uint32
+	Codec     Codec
+	// CaptureTime is on the node's clock.
+	CaptureTime eventloop.Time
+	ExpiryTime  eventloop.Time
+	Data        []byte
+
 	Info
 
 	ID ID
 	// References are the frames that must have been forwarded before this one.
 	References     [maxReferences]ID
 	ReferenceCount int
-
 	// Clock is that of the stream that carried the frame, and identifies that stream.
 	Clock *capture.Clock
-	Codec Codec
 	// Timestamp is the sender's unwrapped RTP timestamp.
 	Timestamp int64
-	// CaptureTime is on the node's clock.
-	CaptureTime eventloop.Time
-	ExpiryTime  eventloop.Time
 	// PrefetchTime is when data was last prefetched.
 	PrefetchTime eventloop.Time
-
-	Data []byte
 	// PacketEnds are the offsets in data at which the outgoing payloads end.
 	PacketEnds []int32
 	// packetEndStorage is the initial memory of PacketEnds.
 	packetEndStorage [4]int32
-	// generation changes when the frame is recycled, which invalidates each Handle.
-	generation uint32
-	// poolIndex is the frame's index in Pool.slabs.
-	poolIndex uint32
 	// IsCutFreely means that a packet may end at any byte of data.
 	IsCutFreely bool
 	// WasQueued means that some tile has accepted the frame.

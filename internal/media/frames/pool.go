@@ -15,7 +15,11 @@ func (f *Frame) GetToken() Token { return Token{f.poolIndex, f.generation} }
 
 // FindFrame returns nil if the frame has expired.
 func (p *Pool) FindFrame(token Token) *Frame {
-	return Handle{&p.slabs[token.poolIndex/slabSize][token.poolIndex%slabSize], token.generation}.GetFrame()
+	return Handle{p.getFrameAt(token.poolIndex), token.generation}.GetFrame()
+}
+
+func (p *Pool) getFrameAt(poolIndex uint32) *Frame {
+	return &p.slabs[poolIndex/slabSize][poolIndex%slabSize]
 }
 
 // Pool recycles frames, and their buffers by power-of-two size.
@@ -29,8 +33,9 @@ type Pool struct {
 }
 
 const (
-	// slabSize frames are one object to the garbage collector, whose work delays packets.
-	slabSize       = 64
+	// slabSize frames are one object to the garbage collector, whose work delays packets. With fewer, Pool.slabs is a cache miss.
+	slabSize       = 512
+	minSizeClass   = 9
 	sizeClassCount = 21
 	// A size class keeps minPooledBytes, and one buffer for every pooledDivisor in use. That
 	// absorbs the variation of steady traffic, and returns the memory of a keyframe storm.
@@ -58,7 +63,6 @@ func (p *Pool) GetFrame() *Frame {
 // PutFrame recycles f and its buffer.
 func (p *Pool) PutFrame(f *Frame) {
 	p.PutBuffer(f.Data)
-	prefetch.Spare(f.Data[:0], MaxPayloadSize)
 	*f = Frame{
 		generation: f.generation + 1, poolIndex: f.poolIndex,
 		PacketEnds: f.PacketEnds[:0], DependencyDescriptor: f.DependencyDescriptor[:0], vp9Parts: f.vp9Parts[:0],
@@ -71,7 +75,7 @@ func (p *Pool) GrowBuffer(buffer []byte, size int) []byte {
 	if size <= cap(buffer) {
 		return buffer
 	}
-	class := bits.Len(uint(max(size, 512) - 1))
+	class := bits.Len(uint(max(size, 1<<minSizeClass) - 1))
 	p.usedCounts[class]++
 	var grown []byte
 	if last := len(p.buffers[class]) - 1; last >= 0 {

@@ -34,7 +34,7 @@ const (
 )
 
 // IsFallback reports whether the track is a camera's fallback stream.
-func (t *Track) IsFallback() bool { return t.ID.Source == protocol.SourceFallback }
+func (t *Track) IsFallback() bool { return t.isFallback }
 
 // getAudienceSize returns the number of the track's tiles in all partitions.
 func (t *Track) getAudienceSize() int { return t.audience.CountTiles() + t.RemoteDemand.TileCount }

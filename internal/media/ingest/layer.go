@@ -19,34 +19,35 @@ const (
 
 // layer is what a track has learned about one simulcast or spatial layer.
 type layer struct {
-	stream *VideoStream
-	Height int
-	// Costs includes packet headers and excludes keyframes.
-	Costs       [allocator.TemporalCount]bwe.Bitrate
+	stream      *VideoStream
+	Height      int
 	IsAvailable bool
-	// KeyframeSize is that of the latest keyframe, in bytes.
-	KeyframeSize int
-
+	// IsBroken means that only a keyframe can continue the layer.
+	IsBroken bool
 	// PacketTime is the arrival of the latest packet that was still needed.
 	PacketTime eventloop.Time
 	// blockedTime is the first packet since the latest decodable frame, or 0.
-	blockedTime eventloop.Time
+	blockedTime   eventloop.Time
+	frameInterval time.Duration
+	// Costs includes packet headers and excludes keyframes.
+	Costs [allocator.TemporalCount]bwe.Bitrate
+
+	// position is that of the latest decodable frame.
+	position    frames.Position
+	captureTime eventloop.Time
+	windowStart eventloop.Time
+	windowBytes [allocator.TemporalCount]int
+
+	// KeyframeSize is that of the latest keyframe, in bytes.
+	KeyframeSize int
+
 	// KeyframeGrowthTime is when an arriving keyframe of a camera's upper layer last grew.
 	KeyframeGrowthTime eventloop.Time
-	// IsBroken means that only a keyframe can continue the layer.
-	IsBroken bool
 	// For a screen, overtakenTime is the first packet of another layer since this one's latest, or 0.
 	// Until skipEndTime the encoder may skip frames, to pay for a large one.
 	overtakenTime, skipEndTime eventloop.Time
 	// overtakenCount is the other layers' frames since overtakenTime.
 	overtakenCount int
-
-	// position is that of the latest decodable frame.
-	position      frames.Position
-	captureTime   eventloop.Time
-	frameInterval time.Duration
-	windowStart   eventloop.Time
-	windowBytes   [allocator.TemporalCount]int
 
 	// keyframePositions holds the latest keyframes, newest first.
 	keyframePositions [keyframeHistoryLength]frames.Position

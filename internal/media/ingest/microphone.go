@@ -44,7 +44,6 @@ type Microphone struct {
 	uplink                *Uplink
 	sink                  AudioSink
 	IsPublished, IsScreen bool
-	frames                [AudioHistorySize]AudioFrame
 
 	// Loudness is the smoothed level in dB above silence, as of AudibleTime.
 	Loudness    float64
@@ -68,6 +67,8 @@ type Microphone struct {
 	packetTimestamp uint32
 	lacksSendTime   bool
 	stall           captureStall
+
+	frames [AudioHistorySize]AudioFrame
 }
 
 // AudioFrame is one Opus frame, with its unwrapped sequence number and timestamp.

@@ -21,6 +21,12 @@ func (s *VideoStream) PrefetchAssembly(stage int, endsFrame bool) {
 			s.track.audience.PrefetchOffer(0, s.layer)
 			prefetch.Spare(s.track.Cache.Recent, 1)
 		}
+		if endsFrame && s.layer == 0 {
+			s.track.PrefetchLayers()
+			prefetch.Spare(s.track.Cache.Frames, 1)
+			prefetch.Slice(s.sender.encodings.encodings.Camera)
+			s.sender.prefetchClocks()
+		}
 		return
 	}
 	pending := s.assemblers[len(s.assemblers)-1].Pending
@@ -45,18 +51,46 @@ func (s *VideoStream) PrefetchAssembly(stage int, endsFrame bool) {
 	}
 }
 
+// prefetchClocks loads the clocks of the camera's upper layers.
+func (u *Uplink) prefetchClocks() {
+	for _, stream := range u.streams[0][1:] {
+		if stream != nil {
+			prefetch.Object(&stream.Clock.HasReport)
+		}
+	}
+}
+
 // expiringFrameCount is the frames of two camera layers in one tick, and the one that ends the scan.
 const expiringFrameCount = 4
 
-// audiencePrefixSize is the bytes behind a track in which the audience that embeds it keeps its frequently used fields.
-const audiencePrefixSize = 64
+// audienceSize is the bytes before a track in which the audience that embeds it keeps its frequently used fields.
+const audienceSize = 48
 
-// prefetchTrack loads a track and the start of its audience.
-func prefetchTrack(t *Track) { prefetch.Prefix(t, unsafe.Sizeof(*t)+audiencePrefixSize) }
+// PrefetchHeader loads the track's sender, source and times, and its audience's fields.
+func (t *Track) PrefetchHeader() {
+	prefetch.Around(t, audienceSize, unsafe.Offsetof(t.Cache)+unsafe.Offsetof(t.Cache.Upper))
+}
+
+// PrefetchLayers loads the costs and the availability of each layer.
+func (t *Track) PrefetchLayers() {
+	prefetch.Fields(&t.Costs, &t.Layers[0].position)
+	for index := 1; index < len(t.Layers); index++ {
+		prefetch.Fields(&t.Layers[index], &t.Layers[index].position)
+	}
+}
+
+// PrefetchSummary loads what a receiver's allocation reads of a sender.
+func (u *Uplink) PrefetchSummary() {
+	prefetch.Fields(u, &u.clock)
+	prefetch.Object(&u.steering.steadiness)
+	u.steering.estimator.PrefetchLossRate()
+}
 
 // PrefetchState is stage 0 of a packet.
 func (u *Uplink) PrefetchState() {
-	prefetch.Fields(u, &u.steering.estimator)
+	prefetch.Fields(u, &u.meter)
+	u.meter.PrefetchCounts()
+	prefetch.Fields(&u.encodings, &u.steering.estimator)
 	u.recorder.Prefetch(0)
 	u.steering.estimator.PrefetchOutputs()
 }
@@ -68,25 +102,30 @@ func (u *Uplink) PrefetchRings(now eventloop.Time) {
 	u.recorder.Prefetch(1)
 	if u.steering.isUpdateDue(now) {
 		prefetch.Slice(u.steering.results)
-		u.steering.estimator.PrefetchModel(0)
+		u.steering.estimator.PrefetchModel(0, 0)
 	}
 }
 
 // PrefetchStream is stage 2 of a packet of ssrc. It returns the packet's stream if that is video, and otherwise nil.
 func (u *Uplink) PrefetchStream(now eventloop.Time, ssrc uint32) (stream *VideoStream, isAudio bool) {
 	if u.steering.isUpdateDue(now) {
-		u.steering.estimator.PrefetchModel(1)
+		u.steering.estimator.PrefetchModel(1, len(u.steering.results)+1)
+	}
+	if source := u.tracks[fallbackTrack]; u.steering.isActive && source != nil {
+		prefetch.Fields(&source.Layers[0], &source.Layers[0].windowStart)
 	}
 	switch bound := u.findBinding(ssrc); {
 	case bound == nil, bound.MediaIndex == screenAudioMediaIndex:
 	case bound.MediaIndex == profile.MicrophoneIndex:
 		prefetch.Fields(&u.Microphone, &u.Microphone.frames)
-		prefetch.Fields(&u.Microphone.Loudness, &u.Microphone.IsListed)
 		return nil, true
 	default:
 		stream = u.streams[bound.MediaIndex-profile.CameraIndex][bound.Layer]
 		prefetch.Object(stream)
-		prefetchTrack(u.tracks[bound.MediaIndex-profile.CameraIndex])
+		if source := u.tracks[bound.MediaIndex-profile.CameraIndex]; source != nil {
+			source.PrefetchHeader()
+			prefetch.Fields(&source.Layers[bound.Layer], &source.Layers[bound.Layer].keyframePositions)
+		}
 	}
 	return stream, false
 }
@@ -105,16 +144,20 @@ func (u *Uplink) PrefetchTick(stage int, isReporting bool) {
 		}
 		prefetch.Slice(u.bindings)
 		for index, source := range u.tracks {
-			prefetchTrack(source)
+			source.PrefetchHeader()
 			for _, stream := range u.streams[index] {
 				if stream != nil {
-					prefetch.Object(&stream.incomingStream)
+					prefetch.Fields(&stream.Clock.HasReport, &stream.lostCount)
 				}
 			}
 		}
 	case 2:
 		for _, source := range u.tracks {
 			prefetch.Slice(source.Cache.Recent)
+			if source.isPublished {
+				source.PrefetchLayers()
+				prefetch.Fields(&source.RemoteDemand, &source.requestTime)
+			}
 		}
 	case 3:
 		for _, source := range u.tracks {

@@ -48,21 +48,28 @@ type Audience interface {
 type Track struct {
 	engine   *Engine
 	audience Audience
-	ID       protocol.Track
 	// Sender is nil while the member has no session.
 	Sender      *Uplink
 	isPublished bool
+	// isScreen and isFallback follow ID.Source, whose bytes would be a cache miss.
+	isScreen, isFallback bool
+	// HasKeyframeRequest means that a tile may be waiting for a keyframe.
+	HasKeyframeRequest bool
+	PacketTime         eventloop.Time
+	FrameTime          eventloop.Time
+	LastFrameID        frames.ID
+	Codec              frames.Codec
+	ID                 protocol.Track
+
+	Cache frames.Cache
+
+	// Costs is zero for each layer that is not available.
+	Costs  allocator.Costs
+	Layers [allocator.LayerCount]layer
+
 	// RemoteDemand is that of the tiles in the room's other partitions. The relay sets it.
 	RemoteDemand Demand
 
-	Layers [allocator.LayerCount]layer
-	// Costs is zero for each layer that is not available.
-	Costs       allocator.Costs
-	Codec       frames.Codec
-	PacketTime  eventloop.Time
-	FrameTime   eventloop.Time
-	LastFrameID frames.ID
-	Cache       frames.Cache
 	// HasOldChain means that the cached chain is a copy, which a previous owner may have forwarded.
 	// copiedTimestamp is that of its last packet.
 	HasOldChain bool
@@ -74,8 +81,6 @@ type Track struct {
 	keyframes keyframe.Scheduler
 	// PrefetchTime is that of the latest PrefetchKeyframe, or 0.
 	PrefetchTime eventloop.Time
-	// HasKeyframeRequest means that a tile may be waiting for a keyframe.
-	HasKeyframeRequest bool
 	// unansweredCount is the requests since a screen's latest packet or new tile, of which the latest was at requestTime.
 	unansweredCount int
 	requestTime     eventloop.Time
@@ -84,6 +89,7 @@ type Track struct {
 // Initialize prepares a track without a sender.
 func (t *Track) Initialize(engine *Engine, id protocol.Track, audience Audience) {
 	*t = Track{engine: engine, audience: audience, ID: id, Cache: frames.Cache{Pool: &engine.Pool}}
+	t.isScreen, t.isFallback = id.Source == protocol.SourceScreen, id.Source == protocol.SourceFallback
 	t.keyframes.Interval, t.Cache.IsScreen = keyframeInterval, t.IsScreen()
 	t.resetLayers()
 }
@@ -95,7 +101,7 @@ func (t *Track) HandleNewTile() { t.unansweredCount = 0 }
 func (t *Track) IsPublished() bool { return t.isPublished }
 
 // IsScreen reports whether the track is a screen share.
-func (t *Track) IsScreen() bool { return t.ID.Source == protocol.SourceScreen }
+func (t *Track) IsScreen() bool { return t.isScreen }
 
 func (t *Track) getDefaults() *[allocator.LayerCount]profile.DefaultLayer {
 	if t.IsScreen() {

@@ -44,17 +44,19 @@ type Uplink struct {
 	// nackTime is the earliest request of the packets that were missing before hasNewLoss.
 	nackTime eventloop.Time
 	// overdueTime is when an overdue packet of the fallback stream was last requested.
-	overdueTime     eventloop.Time
-	encodings       encodingControl
-	sendClock       sendClock
-	inheritedClocks inheritedClocks
-	replayRange     replayRange
+	overdueTime eventloop.Time
+
+	sendClock sendClock
 	// isMirror marks the copy of an uplink in another partition of its room.
 	isMirror   bool
 	relayDelay time.Duration
 	meter      connection.UplinkMeter
-	steering   steering
-	Microphone Microphone
+
+	inheritedClocks inheritedClocks
+	replayRange     replayRange
+	encodings       encodingControl
+	steering        steering
+	Microphone      Microphone
 	// ScreenAudio is nil until its first packet.
 	ScreenAudio *Microphone
 	// activity is nil unless the room has a recorder.

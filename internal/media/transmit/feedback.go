@@ -8,13 +8,15 @@ import (
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
-// HandleFeedback passes one transport feedback packet to the estimator, and returns its results until the next call.
+// HandleFeedback passes one transport feedback packet to the estimator, and returns its results until the next call for any link of the worker.
 func (l *Link) HandleFeedback(now eventloop.Time, body []byte) (results []bwe.PacketResult, isValid bool) {
-	results, err := l.History.HandleFeedback(body)
+	worker := l.client.Worker
+	results, err := l.History.HandleFeedbackInto(worker.PacketResults, body)
 	if err != nil {
-		l.client.Worker.Counters.MalformedPackets++
+		worker.Counters.MalformedPackets++
 		return nil, false
 	}
+	worker.PacketResults = results
 	l.feedbackTime, l.client.Presence.UnacknowledgedTicks = now, 0
 	l.Estimator.DiscardInvalidBaseline(now, results)
 	l.Estimator.HandleFeedback(now, results)

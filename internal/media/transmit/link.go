@@ -60,44 +60,47 @@ type Output interface {
 // The order of its fields keeps the frequently used ones contiguous, for prefetching.
 type Link struct {
 	client *connection.State
-	Output Output
 	Pacer  pacer.Pacer
-	// Fill is a leaky bucket at fillShare of the estimate.
-	Fill pacer.Pacer
-	// Timer sends the packets that are due.
-	Timer eventloop.Timer
 	// Estimate is the estimator's, capped by the receiver's share of the node's egress.
 	Estimate bwe.Bitrate
-	// reportedEstimate is lower from the first sign of a collapse, as the sending rate is. The layers wait for a sample.
-	reportedEstimate bwe.Bitrate
-	History          twcc.History
-	Limiter          pacer.Limiter
-	untrackedBytes   int
-	untrackedTime    eventloop.Time
 	// Demand is the estimate at which every tile would have its best layer.
 	Demand bwe.Bitrate
 	// VideoCost is the bitrate of the tiles' present targets.
 	VideoCost bwe.Bitrate
+
+	Output Output
+	// Fill is a leaky bucket at fillShare of the estimate.
+	Fill pacer.Pacer
+	// Timer sends the packets that are due.
+	Timer eventloop.Timer
+	// reportedEstimate is lower from the first sign of a collapse, as the sending rate is. The layers wait for a sample.
+	reportedEstimate bwe.Bitrate
+	untrackedBytes   int
+	untrackedTime    eventloop.Time
 	// SendTime is that of the latest RTP or RTCP packet.
 	SendTime eventloop.Time
 	// feedbackTime is that of the latest transport feedback.
 	feedbackTime eventloop.Time
-	// cappedTime is when the egress limit last bounded the estimate, or 0.
-	cappedTime eventloop.Time
-	// InitialEstimate is that of the previous owner, if there was one.
-	initialEstimate bwe.Bitrate
-	StallBudget     stallBudget
 	// segmentSize is the size of the video packet that was sent at segmentTime.
 	segmentSize int
 	segmentTime eventloop.Time
 	// beaconSequence is that of the latest beacon or parity packet.
 	beaconSequence uint16
-	Meter          connection.Meter
+	Probe          ActiveProbe
+	Limiter        pacer.Limiter
+	History        twcc.History
+
+	// cappedTime is when the egress limit last bounded the estimate, or 0.
+	cappedTime eventloop.Time
+	// InitialEstimate is that of the previous owner, if there was one.
+	initialEstimate bwe.Bitrate
+	StallBudget     stallBudget
+	Meter           connection.Meter
 	// transitTime is the latest arrival's time on the client's clock, less its send time.
 	transitTime time.Duration
-	Probe       ActiveProbe
-	Packets     [HistorySize]Record
-	Estimator   bwe.BacklogEstimator
+
+	Estimator bwe.BacklogEstimator
+	Packets   [HistorySize]Record
 }
 
 // ActiveProbe is the rest of a packet train; its ID is 0 between trains.
@@ -173,10 +176,10 @@ func (l *Link) SendRTP(now eventloop.Time, header, payload []byte, record *Recor
 			probe.ID = 0
 		}
 	}
-	l.SendTime = now
+	stored := &l.Packets[sequence%HistorySize]
+	*stored = *record
+	l.SendTime, stored.size = now, uint16(len(header)+len(payload))
 	l.Output.SendRTP(header, payload)
-	record.size = uint16(len(header) + len(payload))
-	l.Packets[sequence%HistorySize] = *record
 }
 
 // ChargeUntracked counts a packet that transport feedback does not cover: RTCP, STUN or an audio resend.

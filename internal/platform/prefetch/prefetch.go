@@ -60,3 +60,8 @@ func Ring[T any](ring []T, sequence, count int64) {
 // Prefix prefetches the first size bytes of *pointer. Taking the address of a
 // field would read the object, as a nil check, and so wait for it.
 func Prefix[T any](pointer *T, size uintptr) { requestRange(uintptr(unsafe.Pointer(pointer)), size) }
+
+// Around prefetches from precedingSize bytes before pointer up to size bytes behind it.
+func Around[T any](pointer *T, precedingSize, size uintptr) {
+	requestRange(uintptr(unsafe.Pointer(pointer))-precedingSize, precedingSize+size)
+}

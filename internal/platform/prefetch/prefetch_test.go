@@ -8,6 +8,7 @@ func TestAnyArgumentIsSafeAndNothingEscapes(t *testing.T) {
 		var absent *[100]int64
 		Object(absent)
 		Prefix(absent, 64)
+		Around(absent, 8, 64)
 		Target(absent)
 		Target(nil)
 		Target(1)

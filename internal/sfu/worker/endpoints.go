@@ -18,13 +18,13 @@ func getCacheIndex(endpoint ice.Endpoint) uint16 {
 	return (endpoint.Address.Port() + uint16(ip[14])<<8 + uint16(ip[15])*31) % endpointCacheSize
 }
 
-// guessSession reads no session, and may return nil or the wrong one.
-func (t *endpointTable) guessSession(endpoint ice.Endpoint) *session {
-	return t.cached[getCacheIndex(endpoint)]
+// getCacheEntry does not read the entry, which may hold nil or the session of another endpoint.
+func (t *endpointTable) getCacheEntry(endpoint ice.Endpoint) **session {
+	return &t.cached[getCacheIndex(endpoint)]
 }
 
 func (t *endpointTable) findSession(endpoint ice.Endpoint) *session {
-	entry := &t.cached[getCacheIndex(endpoint)]
+	entry := t.getCacheEntry(endpoint)
 	if *entry != nil && (*entry).cachedEndpoint == endpoint {
 		return *entry
 	}

@@ -14,6 +14,8 @@ const hotSessionSize = unsafe.Offsetof(session{}.description)
 
 // lookahead holds the packets that have been announced and not yet prefetched.
 type lookahead struct {
+	// entries are those of endpointTable.cached for the packets' sources.
+	entries  []**session
 	sessions []*session
 	packets  []forwarder.ExpectedPacket
 }
@@ -26,35 +28,34 @@ func (w *Worker) ExpectPacket(source ice.Endpoint, packet []byte) {
 	if kind != secure.PacketRTP && kind != secure.PacketRTCP || len(packet) < headerSize {
 		return
 	}
-	s := w.endpoints.guessSession(source)
-	if s == nil {
-		return
-	}
-	prefetch.Prefix(s, hotSessionSize)
 	expected := forwarder.ExpectedPacket{SSRC: binary.BigEndian.Uint32(packet[8:]), HasMarker: packet[1]&markerFlag != 0}
 	if kind == secure.PacketRTCP {
 		expected = forwarder.ExpectedPacket{SSRC: binary.BigEndian.Uint32(packet[4:]), IsRTCP: true}
 	}
-	l := &w.lookahead
-	if last := len(l.sessions) - 1; last >= 0 && l.sessions[last] == s && l.packets[last].SSRC == expected.SSRC && l.packets[last].IsRTCP == expected.IsRTCP {
+	l, entry := &w.lookahead, w.endpoints.getCacheEntry(source)
+	if last := len(l.entries) - 1; last >= 0 && l.entries[last] == entry && l.packets[last].SSRC == expected.SSRC && l.packets[last].IsRTCP == expected.IsRTCP {
 		l.packets[last].HasMarker = l.packets[last].HasMarker || expected.HasMarker
 		return
 	}
-	l.sessions, l.packets = append(l.sessions, s), append(l.packets, expected)
+	prefetch.Object(entry)
+	l.entries, l.packets = append(l.entries, entry), append(l.packets, expected)
 }
 
 // PrefetchExpected loads the state that the announced packets will touch into the CPU's cache.
 func (w *Worker) PrefetchExpected() {
 	l, count := &w.lookahead, 0
-	for index, s := range l.sessions {
-		if s.participant != nil {
-			l.sessions[count], l.packets[count] = s, l.packets[index]
+	for _, entry := range l.entries {
+		prefetch.Prefix(*entry, hotSessionSize)
+	}
+	for index, entry := range l.entries {
+		if s := *entry; s != nil && s.participant != nil {
+			l.sessions, l.packets[count] = append(l.sessions, s), l.packets[index]
 			l.packets[count].Participant = s.participant
 			count++
 		}
 	}
 	for stage := range secure.PrefetchStageCount {
-		for index, s := range l.sessions[:count] {
+		for index, s := range l.sessions {
 			flow := secure.InboundRTP
 			if l.packets[index].IsRTCP {
 				flow = secure.InboundRTCP
@@ -63,10 +64,10 @@ func (w *Worker) PrefetchExpected() {
 			s.agent.PrefetchMedia(stage)
 		}
 	}
-	forwarder.PrefetchPackets(l.packets[:count])
+	w.engine.PrefetchPackets(l.packets[:count])
 	clear(l.sessions)
 	clear(l.packets)
-	l.sessions, l.packets = l.sessions[:0], l.packets[:0]
+	l.entries, l.sessions, l.packets = l.entries[:0], l.sessions[:0], l.packets[:0]
 }
 
 // Prefetch implements forwarder.Output.

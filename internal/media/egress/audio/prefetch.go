@@ -18,14 +18,28 @@ func (a *Slots) getNextPacket(source *ingest.Microphone) *audioPacket {
 // PrefetchResends is stage 0 of ResendPackets.
 func (a *Slots) PrefetchResends() { prefetch.Fields(a, &a.storage) }
 
+// PrefetchSlots loads the state of each slot, without its packets.
+func (a *Slots) PrefetchSlots() {
+	for index := range a.storage {
+		slot := &a.storage[index]
+		prefetch.Fields(slot, &slot.packets)
+	}
+}
+
+// PrefetchSources loads the activity of each slot's source. It is the stage after PrefetchSlots.
+func (a *Slots) PrefetchSources() {
+	for index := range a.storage {
+		if source := a.storage[index].source; source != nil {
+			prefetch.Object(&source.AudibleTime)
+		}
+	}
+}
+
 // PrefetchFrame runs one stage, of 0 to 2, for an imminent ForwardFrame of source; see package prefetch.
 func (a *Slots) PrefetchFrame(stage int, source *ingest.Microphone) {
 	switch stage {
 	case 0:
-		for index := range a.storage {
-			slot := &a.storage[index]
-			prefetch.Fields(slot, &slot.packets)
-		}
+		a.PrefetchSlots()
 	case 1:
 		prefetch.Object(a.getNextPacket(source))
 	case 2:
