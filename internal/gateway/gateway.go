@@ -138,6 +138,8 @@ func (g *Gateway) HandleEnvelope(address string, envelope *wire.Envelope) {
 		if connection := g.attachments[envelope.Attached.AttachmentID]; connection != nil {
 			connection.handleAttached(envelope.Attached, members)
 		}
+	case envelope.SnapshotPart != nil:
+		g.links.Get(address).handleSnapshotPart(envelope.SnapshotPart)
 	case envelope.ReleasedSnapshots != nil:
 		g.links.Get(address).releaseSnapshots(envelope.ReleasedSnapshots)
 	case envelope.DataKeys != nil:

@@ -53,7 +53,8 @@ type nodeLink struct {
 	// roomVersions holds the roster versions of the rooms that the node owned at its latest reply.
 	roomVersions map[string]uint64
 	// snapshots holds, by room, those to which the node's later messages may refer.
-	snapshots map[string]*wire.Snapshot
+	snapshots     map[string]*wire.Snapshot
+	snapshotParts wire.SnapshotAssembler
 	// supersessions is keyed by room.
 	supersessions sorted.Map[string, supersession]
 	// receipt collects what the next DataReceipt reports.

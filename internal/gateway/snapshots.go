@@ -2,14 +2,17 @@ package gateway
 
 import "github.com/curvato/steadycall/internal/cluster/wire"
 
-// decodeSnapshot returns the members of attached, or nil if it has none or this link lacks their base.
+// decodeSnapshot returns the members of attached, or nil if it has none or this link lacks their base or a part.
 // It must see every Attached of the node, also one for a connection that has closed.
 func (l *nodeLink) decodeSnapshot(attached *wire.Attached) (members []byte) {
 	if l == nil || attached.Snapshot == nil {
 		return nil
 	}
 	room := attached.Joined.Room
-	snapshot := attached.Snapshot.AddBase(l.snapshots[room])
+	snapshot := l.snapshotParts.JoinText(attached.Snapshot)
+	if snapshot != nil {
+		snapshot = snapshot.AddBase(l.snapshots[room])
+	}
 	if snapshot == nil {
 		return nil
 	}
@@ -17,6 +20,13 @@ func (l *nodeLink) decodeSnapshot(attached *wire.Attached) (members []byte) {
 		l.snapshots[room] = snapshot
 	}
 	return snapshot.Members
+}
+
+func (l *nodeLink) handleSnapshotPart(part *wire.SnapshotPart) {
+	if l != nil {
+		l.snapshotParts.AddPart(part)
+		l.peer.RecordProgress()
+	}
 }
 
 func (l *nodeLink) releaseSnapshots(rooms []string) {

@@ -79,6 +79,8 @@ type Peer struct {
 	roundTrips          roundTripFilter
 	// unanswered holds the outstanding heartbeats, oldest first.
 	unanswered []heartbeat
+	// progress is the instant of the latest RecordProgress.
+	progress heartbeat
 }
 
 type heartbeat struct {
@@ -214,7 +216,13 @@ func (p *Peer) GetDelay() time.Duration {
 	if len(p.unanswered) == 0 {
 		return 0
 	}
-	return max(0, p.monitor.GetRunningTime().Sub(p.unanswered[0].runningTime)-p.RoundTrip)
+	now := p.monitor.GetRunningTime()
+	return max(0, min(now.Sub(p.unanswered[0].runningTime)-p.RoundTrip, now.Sub(p.progress.runningTime)))
+}
+
+// RecordProgress takes a piece of a long message, behind which the peer's replies wait. None of them is due before now.
+func (p *Peer) RecordProgress() {
+	p.progress = heartbeat{p.monitor.loop.Now(), p.monitor.GetRunningTime()}
 }
 
 // GetSilenceStart returns when the reply to the oldest unanswered heartbeat is due, or eventloop.Never.
@@ -222,7 +230,7 @@ func (p *Peer) GetSilenceStart() eventloop.Time {
 	if len(p.unanswered) == 0 {
 		return eventloop.Never
 	}
-	return p.unanswered[0].sendTime.Add(p.RoundTrip)
+	return max(p.unanswered[0].sendTime.Add(p.RoundTrip), p.progress.sendTime)
 }
 
 // IsSlow reports whether a recent reply was late, as those of a loaded node are.

@@ -22,11 +22,10 @@ func newFrame(envelope *wire.Envelope) frame {
 		delivery := *envelope.Delivery
 		delivery.Payload = nil
 		return frame{Envelope: &wire.Envelope{Delivery: &delivery}, Compressed: s2.Encode(nil, envelope.Delivery.Payload)}
-	case hasSnapshot(envelope) && len(envelope.Attached.Snapshot.Members) >= minCompressedBytes:
-		attached, snapshot := *envelope.Attached, *envelope.Attached.Snapshot
-		compressed := s2.Encode(nil, snapshot.Members)
-		attached.Snapshot, snapshot.Members = &snapshot, nil
-		return frame{Envelope: &wire.Envelope{Attached: &attached}, Compressed: compressed}
+	case envelope.SnapshotPart != nil && len(envelope.SnapshotPart.Text) >= minCompressedBytes:
+		part := *envelope.SnapshotPart
+		part.Text = nil
+		return frame{Envelope: &wire.Envelope{SnapshotPart: &part}, Compressed: s2.Encode(nil, envelope.SnapshotPart.Text)}
 	case hasAnswer(envelope) && len(envelope.Request.Message.Answer.SDP) >= minCompressedBytes:
 		request, answer := *envelope.Request, *envelope.Request.Message.Answer
 		compressed := s2.Encode(nil, []byte(answer.SDP))
@@ -34,10 +33,6 @@ func newFrame(envelope *wire.Envelope) frame {
 		return frame{Envelope: &wire.Envelope{Request: &request}, Compressed: compressed}
 	}
 	return frame{Envelope: envelope}
-}
-
-func hasSnapshot(envelope *wire.Envelope) bool {
-	return envelope.Attached != nil && envelope.Attached.Snapshot != nil
 }
 
 func hasAnswer(envelope *wire.Envelope) bool {
@@ -55,8 +50,8 @@ func (f *frame) decompress() error {
 		return fmt.Errorf("decompress a frame of %d bytes: %w", len(f.Compressed), err)
 	case f.Envelope != nil && f.Envelope.Delivery != nil:
 		f.Envelope.Delivery.Payload = text
-	case f.Envelope != nil && hasSnapshot(f.Envelope):
-		f.Envelope.Attached.Snapshot.Members = text
+	case f.Envelope != nil && f.Envelope.SnapshotPart != nil:
+		f.Envelope.SnapshotPart.Text = text
 	case f.Envelope != nil && hasAnswer(f.Envelope):
 		f.Envelope.Request.Message.Answer.SDP = string(text)
 	default:

@@ -15,7 +15,7 @@ func TestSessionDescriptionsAreCompressedAndArriveUnchanged(t *testing.T) {
 	first, second := startNode(t, tlsConfig, "127.0.0.1:0"), startNode(t, tlsConfig, "127.0.0.1:0")
 	for _, expected := range []*wire.Envelope{
 		{Delivery: &wire.Delivery{AttachmentIDs: []uint64{7}, Payload: []byte(description), IsFinal: true}},
-		{Attached: &wire.Attached{AttachmentID: 7, Snapshot: &wire.Snapshot{ID: 2, Members: []byte(description)}}},
+		{SnapshotPart: &wire.SnapshotPart{SnapshotID: 2, Offset: 7, Text: []byte(description)}},
 		{Request: &wire.Request{AttachmentID: 7, Message: protocol.ClientMessage{Answer: &protocol.Answer{SessionID: 3, SDP: description}}}},
 	} {
 		size := len(newFrame(expected).Compressed)

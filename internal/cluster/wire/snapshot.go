@@ -17,12 +17,16 @@ type Snapshot struct {
 	// BaseID is that of the room's latest retained snapshot on this link, to which Edits apply.
 	BaseID uint64
 	Edits  []SnapshotEdit
+	// PartBytes is the text that SplitText has moved into the SnapshotParts before this snapshot.
+	PartBytes int
 }
 
 // SnapshotEdit appends the bytes [Start, End) of the base, and then Text.
 type SnapshotEdit struct {
 	Start, End int
 	Text       []byte
+	// PartBytes replaces Text after SplitText.
+	PartBytes int
 }
 
 // IsRetained reports whether a snapshot with Members becomes its room's base.

@@ -45,6 +45,7 @@ type Envelope struct {
 
 	// ReleasedSnapshots names the rooms whose retained Snapshot the node no longer uses as a base.
 	ReleasedSnapshots []string
+	SnapshotPart      *SnapshotPart
 
 	Replacement   *Replacement
 	ResumeAttempt *ResumeAttempt

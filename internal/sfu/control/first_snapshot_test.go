@@ -7,13 +7,12 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/media/bwe"
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 	"github.com/curvato/steadycall/protocol"
 )
 
 func TestFirstSnapshotOnASlowLinkKeepsTheOwnerUp(t *testing.T) {
-	expectedfailure.Mark(t, "a gateway's first snapshot of a room is one message, and the heartbeat replies wait behind it")
+	t.Parallel()
 	const memberCount = 1000
 	c := controltest.New(t, controltest.Options{MaxParticipants: 4 * memberCount})
 	// Each node gets some of these rooms.
@@ -46,4 +45,5 @@ func TestFirstSnapshotOnASlowLinkKeepsTheOwnerUp(t *testing.T) {
 		}
 		c.Loop.RunFor(100 * time.Millisecond)
 	}
+	c.WaitUntil(5*time.Second, "the newcomer has the roster", func() bool { return len(newcomer.Members) == memberCount+1 })
 }

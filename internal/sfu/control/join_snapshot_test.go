@@ -24,7 +24,7 @@ func TestJoinsToALargeRoomSendEachGatewayItsRosterOnce(t *testing.T) {
 				wholeCount++
 			}
 			for _, edit := range attached.Snapshot.Edits {
-				editBytes += len(edit.Text)
+				editBytes += len(edit.Text) + edit.PartBytes
 			}
 		}
 	}

@@ -105,7 +105,11 @@ func (c *Connection) SendDelivery(delivery *wire.Delivery) {
 func (c *Connection) SendAttached(attached wire.Attached) {
 	attached.AttachmentID = c.Request.AttachmentID
 	if attached.Snapshot != nil {
-		attached.Snapshot = c.link.encodeSnapshot(attached.Joined.Room, attached.Snapshot)
+		var parts []wire.SnapshotPart
+		parts, attached.Snapshot = c.link.encodeSnapshot(attached.Joined.Room, attached.Snapshot).SplitText()
+		for index := range parts {
+			c.link.sendEnvelope(&wire.Envelope{SnapshotPart: &parts[index]})
+		}
 	}
 	c.link.sendEnvelope(&wire.Envelope{Attached: &attached})
 }
