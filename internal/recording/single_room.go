@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
@@ -21,7 +22,8 @@ const (
 )
 
 // RecordRoom starts a recording of room, and returns when that has ended. After a fault it continues the recording in a
-// new directory, and it returns the first error of any. The end of ctx stops the recording.
+// new directory, and it returns the first error of any. The end of ctx stops the recording, and a stop that no
+// gateway confirms is an error.
 func RecordRoom(ctx context.Context, config Config, room string) error {
 	if err := config.check(); err != nil {
 		return err
@@ -30,7 +32,7 @@ func RecordRoom(ctx context.Context, config Config, room string) error {
 	if part == nil {
 		return failure
 	}
-	for err := failure; !part.isLast && ctx.Err() == nil; {
+	for err := failure; !part.isLast; {
 		var retryTime time.Time
 		if err != nil {
 			config.Logger.Error("recording failed", "error", err)
@@ -39,7 +41,7 @@ func RecordRoom(ctx context.Context, config Config, room string) error {
 		var request *protocol.RecordingRequest
 		if request, err = config.waitForRequest(ctx, room, part.version, retryTime); request == nil {
 			if ctx.Err() != nil {
-				config.stopRecording(context.WithoutCancel(ctx), room)
+				err = config.stopRecording(context.WithoutCancel(ctx), room)
 			}
 			return errors.Join(failure, err)
 		}
@@ -95,6 +97,9 @@ func (c Config) recordFirstPart(ctx context.Context, room string) (*recordingPar
 // waitForRequest returns once the recording with version needs a recorder, from retryTime on. It returns nil if that
 // recording or ctx has ended, or with an error if the admin token is refused.
 func (c Config) waitForRequest(ctx context.Context, room string, version uint64, retryTime time.Time) (*protocol.RecordingRequest, error) {
+	if ctx.Err() != nil {
+		return nil, nil
+	}
 	c.Logger.Info("waiting to continue the recording", "room", room)
 	pollContext, stopPolling := context.WithCancel(ctx)
 	defer stopPolling()
@@ -140,20 +145,27 @@ func (c Config) waitForRequest(ctx context.Context, room string, version uint64,
 func (c Config) recordUntilStop(ctx context.Context, request protocol.RecordingRequest) (*recordingPart, error) {
 	recordingContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
+	var isStopped atomic.Bool
 	defer context.AfterFunc(ctx, func() {
-		c.stopRecording(recordingContext, request.Room)
+		isStopped.Store(c.stopRecording(recordingContext, request.Room) == nil)
 		cancel()
 	})()
-	return c.recordRequest(recordingContext, request)
+	part, err := c.recordRequest(recordingContext, request)
+	if part != nil && isStopped.Load() {
+		part.isLast = true
+	}
+	return part, err
 }
 
-func (c Config) stopRecording(ctx context.Context, room string) {
+// stopRecording returns nil once a gateway has confirmed that the stop is stored, or that the room is empty.
+func (c Config) stopRecording(ctx context.Context, room string) (err error) {
 	for _, url := range c.URLs {
 		stopContext, cancel := context.WithTimeout(ctx, pollTimeout)
-		err := c.callAPI(stopContext, url, &wire.Enforcement{}, string(protocol.ActionStopRecording), room)
-		if cancel(); err == nil || ctx.Err() != nil {
-			return
+		err = c.callAPI(stopContext, url, &wire.Enforcement{}, string(protocol.ActionStopRecording), room)
+		cancel()
+		if refusal, _ := errors.AsType[*protocol.Error](err); err == nil || refusal != nil && refusal.Code == protocol.ErrorNotFound {
+			return nil
 		}
-		c.Logger.Warn("the recording may still be on", "room", room, "error", err)
 	}
+	return fmt.Errorf("the stop is unconfirmed, so the recording of room %q may still be on; run 'steadycall admin stop-recording': %w", room, err)
 }
