@@ -15,6 +15,8 @@ const (
 	CommandInterval = 200 * time.Millisecond
 	// CommandTimeout is how long the SDKs repeat a command that has no result.
 	CommandTimeout = 30 * time.Second
+	// MaxEndDelay is how long they hold an ActionEnd for the echoes of its sender's messages, which nobody receives after it.
+	MaxEndDelay = 3 * time.Second
 	// CommandRetryDelay is how long they wait to repeat one after ErrorUnavailable.
 	CommandRetryDelay = 500 * time.Millisecond
 	// InvitationLifetime is that of the token of ActionInvite.

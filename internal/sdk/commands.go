@@ -14,6 +14,8 @@ type pendingCommand struct {
 	done    func(protocol.CommandResult, error)
 	timer   *eventloop.Timer
 	isSent  bool
+	// dataSequence is that of the last message whose echo the command awaits, or 0.
+	dataSequence uint32
 	// If sendCount exceeds 1, an earlier transmission may have taken effect, so a refusal by the rate limit is no result.
 	sendCount int
 }
@@ -38,7 +40,16 @@ func (c *Client) SendCommand(command protocol.Command, done func(protocol.Comman
 				Sequence: command.Sequence, Error: &protocol.Error{Code: protocol.ErrorUnavailable, Message: message},
 			})
 		})
-		r.pendingCommands = append(r.pendingCommands, &pendingCommand{command: command, done: done, timer: timer})
+		pending := &pendingCommand{command: command, done: done, timer: timer}
+		if command.Action == protocol.ActionEnd && len(r.pendingData) > 0 {
+			pending.dataSequence = r.dataSequence
+			c.loop.RunAfter(protocol.MaxEndDelay, func() {
+				if pending.dataSequence = 0; !c.isClosed {
+					c.flushRequests()
+				}
+			})
+		}
+		r.pendingCommands = append(r.pendingCommands, pending)
 		c.flushRequests()
 	}
 }
@@ -48,6 +59,7 @@ func (c *Client) takeUnsentCommand() *protocol.ClientMessage {
 	commands := c.requests.pendingCommands
 	for index, pending := range commands {
 		isHeld := slices.ContainsFunc(commands[:index], func(earlier *pendingCommand) bool { return pending.command.MustFollow(&earlier.command) })
+		isHeld = isHeld || len(c.requests.pendingData) > 0 && c.requests.pendingData[0].Sequence <= pending.dataSequence
 		if !pending.isSent && !c.isProvisional && !isHeld {
 			pending.isSent = true
 			pending.sendCount++

@@ -117,3 +117,23 @@ func TestOnlyItsOwnLeaveConfirmsARevokingEnd(t *testing.T) {
 		expectEqual(t, "error of the end", expected, endErr)
 	}
 }
+
+func TestEndWaitsForTheEchoesOfEarlierMessages(t *testing.T) {
+	for _, isEchoed := range []bool{true, false} {
+		f := newJoinedFixture(t)
+		f.sendTexts("a", "b")
+		f.client.SendCommand(protocol.Command{Action: protocol.ActionEnd}, func(protocol.CommandResult, error) {})
+		f.sendTexts("later")
+		f.receive(newEcho(1))
+		expectEqual(t, "commands before the last echo", 0, countSentCommands(f))
+		if isEchoed {
+			f.receive(newEcho(2))
+		} else {
+			for range 3 {
+				f.loop.RunFor(protocol.MaxEndDelay / 3)
+				f.receive(protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{IsOwnerAlive: true}})
+			}
+		}
+		expectEqual(t, "commands", 1, countSentCommands(f))
+	}
+}

@@ -2,9 +2,11 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { CommandSender, encodeAttributes } from '../../web/sdk/commands.js';
+import { DataExchange } from '../../web/sdk/data.js';
 import {
   COMMAND_RETRY_DELAY_MS,
   COMMAND_TIMEOUT_MS,
+  MAX_END_DELAY_MS,
   MAX_PENDING_COMMANDS,
   MAX_REACTION_BURST,
 } from '../../web/sdk/protocol.js';
@@ -92,4 +94,26 @@ test('a rate limit is no result of a command that an earlier connection has carr
   sender.handleResult({ sequence: 1, enforced: false, error: { code: 'rate-limited', message: '' } });
   sender.handleResult({ sequence: 1, enforced: true });
   assert.deepEqual(await result, { enforced: true, pending: [] });
+});
+
+test("an end waits for the echoes of its sender's earlier messages, for a limited time", async (context) => {
+  context.mock.timers.enable({ apis: ['setTimeout'] });
+  for (const isEchoed of [true, false]) {
+    let commandCount = 0;
+    const data = new DataExchange(() => {});
+    const sender = new CommandSender(
+      () => commandCount++,
+      () => data.waitForPending(),
+    );
+    sender.handleJoined(true);
+    data.sendData({ text: 'earlier' });
+    sender.sendCommand({ action: 'end' });
+    data.sendData({ text: 'later' });
+    context.mock.timers.tick(MAX_END_DELAY_MS - 1);
+    assert.equal(commandCount, 0);
+    if (isEchoed) data.handleEcho({ sequence: 1, text: '' });
+    else context.mock.timers.tick(1);
+    await new Promise(setImmediate);
+    assert.equal(commandCount, 1);
+  }
 });

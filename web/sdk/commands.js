@@ -6,6 +6,7 @@ import { SteadycallError } from './errors.js';
 import {
   COMMAND_RETRY_DELAY_MS,
   COMMAND_TIMEOUT_MS,
+  MAX_END_DELAY_MS,
   MAX_PENDING_COMMANDS,
   MAX_ROOM_ATTRIBUTE_BYTES,
   RIGHTS,
@@ -25,6 +26,7 @@ import {
  * @typedef {object} PendingCommand
  * @property {Command} command
  * @property {boolean} isSent
+ * @property {boolean} awaitsEchoes Nobody would receive the earlier messages of the sender of an end after it.
  * @property {number} sendCount Above 1, an earlier transmission may have taken effect, so `rate-limited` is no result.
  * @property {(result: CommandReply | SteadycallError) => void} handleResult
  */
@@ -85,6 +87,7 @@ export function getIdentity(participant) {
 /** A member's commands. Each is repeated after every confirmed Joined and `unavailable`, until its result or its timeout. */
 export class CommandSender {
   #send;
+  #waitForEchoes;
   #sequence = 0;
   #isConfirmed = false;
   /** @type {number | undefined} */
@@ -92,9 +95,13 @@ export class CommandSender {
   /** @type {Map<number, PendingCommand>} */
   #pending = new Map();
 
-  /** @param {SendMessage} send */
-  constructor(send) {
+  /**
+   * @param {SendMessage} send
+   * @param {() => Promise<unknown> | undefined} [waitForEchoes]
+   */
+  constructor(send, waitForEchoes) {
     this.#send = send;
+    this.#waitForEchoes = waitForEchoes;
   }
 
   /**
@@ -118,9 +125,26 @@ export class CommandSender {
         else resolve(result);
         this.#sendDueCommands();
       };
-      this.#pending.set(command.sequence, { command, isSent: false, sendCount: 0, handleResult });
+      const echoes = command.action === 'end' ? this.#waitForEchoes?.() : undefined;
+      const entry = { command, isSent: false, awaitsEchoes: Boolean(echoes), sendCount: 0, handleResult };
+      this.#pending.set(command.sequence, entry);
+      if (echoes) this.#releaseAfterEchoes(entry, echoes);
       this.#sendDueCommands();
     });
+  }
+
+  /**
+   * @param {PendingCommand} entry
+   * @param {Promise<unknown>} echoes
+   */
+  #releaseAfterEchoes(entry, echoes) {
+    const release = () => {
+      clearTimeout(timer);
+      entry.awaitsEchoes = false;
+      this.#sendDueCommands();
+    };
+    const timer = setTimeout(release, MAX_END_DELAY_MS);
+    echoes.then(release);
   }
 
   /** @param {boolean} isConfirmed Whether the Joined is not provisional. */
@@ -134,7 +158,8 @@ export class CommandSender {
     const entries = this.#isConfirmed ? [...this.#pending.values()] : [];
     for (const [index, entry] of entries.entries()) {
       const { command } = entry;
-      if (entry.isSent || entries.slice(0, index).some((earlier) => mustFollow(command, earlier.command))) continue;
+      if (entry.isSent || entry.awaitsEchoes) continue;
+      if (entries.slice(0, index).some((earlier) => mustFollow(command, earlier.command))) continue;
       entry.isSent = true;
       entry.sendCount++;
       this.#send({ command });

@@ -95,7 +95,7 @@ export class DataExchange {
   /**
    * sendTime is that of the latest transmission.
    * @type {Map<number, {data: Data, cost: number, byteCount: number, sendTime: number, resolve: () => void,
-   *   reject: (error: Error) => void}>}
+   *   reject: (error: Error) => void, echo?: Promise<void>}>}
    */
   #pendingBySequence = new Map();
   /** @type {Map<number, number>} */
@@ -132,7 +132,8 @@ export class DataExchange {
     const data = { ...content, sequence: this.#nextSequence, firstPending: this.#nextSequence };
     const cost = validateData({ ...data, acceptsRefusal: true }, MAX_DATA_BYTES);
     this.#nextSequence++;
-    return new Promise((resolve, reject) => {
+    /** @type {Promise<void>} */
+    const echo = new Promise((resolve, reject) => {
       this.#pendingBySequence.set(data.sequence, {
         data,
         cost,
@@ -143,6 +144,15 @@ export class DataExchange {
       });
       this.#sendQueued();
     });
+    const pending = this.#pendingBySequence.get(data.sequence);
+    if (pending) pending.echo = echo;
+    return echo;
+  }
+
+  /** Resolves once each message that is pending now has its echo or has failed. Without any, it returns nothing. */
+  waitForPending() {
+    const echoes = Array.from(this.#pendingBySequence.values(), ({ echo }) => echo);
+    return echoes.length > 0 ? Promise.allSettled(echoes) : undefined;
   }
 
   /**

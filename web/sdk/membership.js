@@ -38,7 +38,7 @@ export class Membership {
   send = (message) => this.signalling.send(message);
   signalling;
   data = new DataExchange(this.send);
-  commands = new CommandSender(this.send);
+  commands = new CommandSender(this.send, () => this.data.waitForPending());
   #roster = new RosterSequencer(this.send, (change) => this.#handleRosterChange(change));
   #handler;
   #resumeToken = '';

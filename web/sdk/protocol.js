@@ -10,6 +10,7 @@ export const MAX_SEARCH_BYTES = 128;
 export const MAX_RECIPIENT_COUNT = 1000;
 export const MAX_PENDING_COMMANDS = 20;
 export const COMMAND_TIMEOUT_MS = 30_000;
+export const MAX_END_DELAY_MS = 3000;
 export const COMMAND_RETRY_DELAY_MS = 500;
 export const MAX_ROOM_ATTRIBUTE_BYTES = 2048;
 export const MAX_REACTION_BYTES = 40;
