@@ -51,6 +51,15 @@ func (r *Room) isRecordingDismissed() bool {
 		(leave.Reason == protocol.LeaveRemoved || leave.Reason == protocol.LeaveRoomEnded)
 }
 
+// stopRestoredRecording stops a recording from a backup, since a host may have stopped it afterwards.
+func (r *Room) stopRestoredRecording() {
+	startVersion := r.writer.Staged.GetMeeting().RecordingVersion
+	if startVersion != 0 && startVersion <= r.writer.GetHeader().LostVersions.After && r.service.config.GetGeneration().IsRestored && !r.isFollower() {
+		id, _ := r.findRecorder()
+		r.stageRecordingEnd(id, roster.CommandID{})
+	}
+}
+
 // needsRecorder reports whether the room admits a recorder: for a start, or to continue its recording.
 func (r *Room) needsRecorder() bool {
 	if r.writer == nil || r.isFollower() {
@@ -192,6 +201,8 @@ func (r *Room) runRecordingTick() {
 	if r.writer == nil || r.isFollower() {
 		return
 	}
+	// A room that was empty at its load could not store that stop.
+	r.stopRestoredRecording()
 	state, now := &r.recording, r.loop.Now()
 	id, recorder := r.findRecorder()
 	if id != 0 {

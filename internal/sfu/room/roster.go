@@ -64,6 +64,7 @@ func (r *Room) LoadRoster() {
 	}
 	r.host.HandleCountChange()
 	r.completeMutes()
+	r.stopRestoredRecording()
 	r.continueResumes()
 	r.bindWaitingAttachments()
 	r.RunDeferred()
