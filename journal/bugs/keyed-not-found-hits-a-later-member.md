@@ -6,6 +6,6 @@
 
 **Fix.** Every keyed command that finds no member stores that result for 10 minutes. That costs it one write.
 
-**Still open.** A room that the store lacks has nowhere to keep a key, and its gateway answers without an owner: `TestRepetitionWithAKeySparesTheFirstMeetingOfARoom`. Nor does a `send-data` that answers 404 keep one.
+A room that the store lacked, and `send-data`, were [fixed later](refusal-forgotten.md).
 
 **Test.** `TestRepetitionWithAKeyKeepsItsNotFound`.

@@ -10,4 +10,4 @@
 
 **Tests.** `TestRemovedMemberLearnsItsReasonAfterTheLogHasExpired`.
 
-**Open.** The same tester repeated a join over 10 minutes after its member had left, and got a new member (`TestJoinThatIsRepeatedAfterTheLogHasExpiredAddsNoMember`). Keeping each `requestId` until its token expires would let any member fill the store by joining and leaving, so it was not tried. A bounded fix needs the client to send the join's age.
+The same tester repeated a join after the log had expired: see [that entry](join-repeated-after-log-expiry.md).

@@ -129,6 +129,8 @@ type Node struct {
 	// gatewayLossTime is when no gateway last reached this node, and servedTime when it was
 	// last not alone in that. Both are on the monitor's running clock.
 	gatewayLossTime, servedTime eventloop.RunningTime
+	// gatewayTime is when a gateway last did, on that clock, or 0.
+	gatewayTime eventloop.RunningTime
 	// hasRegistered means that the store has had the record of self. Before that, the node claims no room.
 	isRegistering, hasRegistered bool
 	// isExiting means that the node has announced its exit.
@@ -167,8 +169,8 @@ func New(config Config) *Node {
 		Loop: n.loop, GetRunningTime: n.monitor.GetRunningTime, Gateways: n.gateways, NewGrant: n.newGrant,
 		Clock: n.clock, GetGeneration: n.store.GetOpenRecord, IsStoreFailing: n.store.IsFailing,
 		IsStoreRecovering: func() bool { return n.store.IsRecovering() || n.monitor.IsStalling() },
-		IsAnyRegionCutOff: n.isAnyRegionCutOff,
-		SettleOutage:      func() { n.creditOutage(0) }, TrackRetirement: n.trackRetirement, SendDismissal: n.sendDismissal,
+		IsRegionCutOff:    n.isRegionCutOff, GetPartitionAge: n.getPartitionAge,
+		SettleOutage: func() { n.creditOutage(0) }, TrackRetirement: n.trackRetirement, SendDismissal: n.sendDismissal,
 		DataRates: config.DataRates, DataKeys: &n.dataKeys.Keyring, GetMirror: n.payloads.GetMirror, PostEvent: config.PostRoomEvent,
 	})
 	n.mediaPath = detector.NewMediaPath(n.loop, n.monitor.GetRunningTime, n.logger)

@@ -41,6 +41,8 @@ func (n *Node) moveUnservedRooms() {
 	var gatewayOutage time.Duration
 	if !hasGateway {
 		gatewayOutage, n.gatewayLossTime = min(now.Sub(n.gatewayLossTime), detector.MaxSlotPeriod+detector.GatewayDelay), now
+	} else {
+		n.gatewayTime = now
 	}
 	n.creditOutage(gatewayOutage)
 	isUnserved := false

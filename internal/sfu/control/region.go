@@ -32,13 +32,13 @@ func (n *Node) isRegionCutOff(region string) bool {
 	return isKnown && region != n.self.Region && silence > regionSilenceTimeout && silence < maxPartitionDuration
 }
 
-func (n *Node) isAnyRegionCutOff() bool {
-	for region := range n.regionReplyTimes {
+func (n *Node) getPartitionAge() (age time.Duration) {
+	for region, replyTime := range n.regionReplyTimes {
 		if n.isRegionCutOff(region) {
-			return true
+			age = max(age, n.monitor.GetRunningTime().Sub(replyTime))
 		}
 	}
-	return false
+	return age
 }
 
 // updateRegions follows a change of the registry.

@@ -316,7 +316,6 @@ func TestPartitionBetweenRegionsTimesNobodyOutForTenMinutes(t *testing.T) {
 }
 
 func TestMemberOfARoomInAnotherRegionTimesOutDuringAPartition(t *testing.T) {
-	expectedfailure.Mark(t, "any silent region suspends every timeout, since a standby there may have taken the room over")
 	c := newRegionalCluster(t, 2, 0)
 	clients := joinFromRegions(c, "room", "us", "us")
 	c.Loop.RunFor(3 * time.Second)
@@ -325,6 +324,18 @@ func TestMemberOfARoomInAnotherRegionTimesOutDuringAPartition(t *testing.T) {
 	}
 	clients[1].IsOffline = true
 	c.WaitUntil(time.Minute, "the member times out", func() bool { return len(c.ReadRoster("room").Members) == 1 })
+}
+
+func TestLastMembersOfARoomInAnotherRegionTimeOutDuringAPartition(t *testing.T) {
+	expectedfailure.Mark(t, "without a member that has stayed, a standby in the silent region may have taken the room over")
+	c := newRegionalCluster(t, 2, 0)
+	clients := joinFromRegions(c, "room", "us", "us")
+	c.Loop.RunFor(3 * time.Second)
+	for _, process := range c.ListRegionProcesses("in") {
+		process.SetIsolation(true, true)
+	}
+	setOffline(clients, true)
+	c.WaitUntil(time.Minute, "the members time out", func() bool { return len(c.ReadRoster("room").Members) == 0 })
 }
 
 func TestRetireTakesARegion(t *testing.T) {

@@ -2,6 +2,7 @@ package control
 
 import (
 	"slices"
+	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/calls"
 	"github.com/curvato/steadycall/internal/cluster/schema"
@@ -16,7 +17,7 @@ const maxRecentTakeovers = 1024
 
 // Status is a snapshot of a Node.
 type Status struct {
-	// IsReady means that the node is registered, is not draining, and reaches the store, a gateway and its clients if its peers do.
+	// IsReady means that the node is registered, is not draining, and reaches the store, a gateway and its clients.
 	IsReady bool
 	// GenerationWait is empty unless joins wait after a loss of the store.
 	GenerationWait string `json:",omitempty"`
@@ -97,11 +98,24 @@ func (n *Node) measureCoverage() *wire.Coverage {
 	return coverage
 }
 
+// outageTimeout is how long a node stays ready without the store or a gateway, if no peer has one either. It outlasts
+// an election and a restart of the gateways.
+const outageTimeout = 15 * time.Second
+
+func (n *Node) lacksStore() bool {
+	return n.store.IsIsolated() || n.store.GetOutageDuration() >= outageTimeout
+}
+
+// lacksGateway lets the nodes of a new cluster become ready before its gateways start.
+func (n *Node) lacksGateway() bool {
+	return n.isUnserved() || n.gatewayTime != 0 && n.monitor.GetRunningTime().Sub(n.gatewayTime) >= outageTimeout
+}
+
 // GetStatus returns a snapshot.
 func (n *Node) GetStatus() Status {
 	status := Status{
 		GenerationWait: n.store.DescribeWait(), RelayUnreachablePeers: n.spread.Prober.ListUnreachable(),
-		IsReady:    n.isRegistered() && !n.moves.IsDraining() && !n.store.IsIsolated() && !n.isUnserved() && !n.mediaPath.IsOutOfService(),
+		IsReady:    n.isRegistered() && !n.moves.IsDraining() && !n.lacksStore() && !n.lacksGateway() && !n.mediaPath.IsOutOfService(),
 		IsDraining: n.moves.IsDraining(), ParticipantCount: n.participantCount, Load: n.getLoad(), CPUUtilization: n.workers.GetUsage().Utilization,
 		TakeoverCount: n.takeovers.takeoverCount, HandoverCount: n.takeovers.handoverCount,
 		UndatedTokenCount: n.rosters.GetUndatedTokenCount(),

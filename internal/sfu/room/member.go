@@ -53,6 +53,9 @@ type Member struct {
 	// presenceTime is when the member last had signalling or media, or when this node
 	// loaded it from the store, on the monitor's running clock.
 	presenceTime eventloop.RunningTime
+	// connectedTime is since when, on that clock, the session with connectedSessionID has had a path to this owner.
+	connectedTime      eventloop.RunningTime
+	connectedSessionID uint64
 	// recordSendTime is when the record last changed, or the client last attached.
 	recordSendTime eventloop.Time
 	// privateVersion ends the latest commit of which the client has had a view of its own, or is 0.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/gatewaylink"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -37,6 +38,7 @@ func (m *Member) checkPresence() {
 func (m *Member) updateAbsence() (isOverdue bool) {
 	r := m.room
 	now := r.service.config.GetRunningTime()
+	m.updateWitness(now)
 	if m.attachment != nil || m.media.IsConnected() || m.mayAwaitLostGateway() || m.mayAwaitSaturatedGateway() ||
 		m.mayAwaitPartition() {
 		m.presenceTime = now
@@ -69,9 +71,28 @@ func (m *Member) mayAwaitSaturatedGateway() bool {
 }
 
 // mayAwaitPartition reports whether the member may be beyond a partition between regions. That includes a member of
-// any region that a gateway and a previous owner on the other side still serve.
+// any region that a gateway and another owner on that side serve, unless the room has evidently stayed with this owner.
 func (m *Member) mayAwaitPartition() bool {
-	return m.state.Record.Region != "" && m.room.service.config.IsAnyRegionCutOff()
+	r, config := m.room, &m.room.service.config
+	if m.state.Record.Region == "" || config.GetPartitionAge() == 0 {
+		return false
+	}
+	hasRoomStayed := r.witnessTime != 0 && config.GetRunningTime().Sub(r.witnessTime) < witnessTimeout
+	link := config.Gateways.Get(m.state.GatewayAddress)
+	return !hasRoomStayed || !m.isLocal() || config.IsRegionCutOff(m.state.Record.Region) || link == nil || link.IsSilent()
+}
+
+// witnessTimeout spans two ticks of a room.
+const witnessTimeout = 2500 * time.Millisecond
+
+// updateWitness notes an attached member whose media this owner has had on one session since before a partition
+// between regions. A takeover on the other side would have nominated another path to that member.
+func (m *Member) updateWitness(now eventloop.RunningTime) {
+	if !m.media.IsConnected() || m.connectedSessionID != m.state.Session.ID {
+		m.connectedSessionID, m.connectedTime = m.state.Session.ID, now
+	} else if age := m.room.service.config.GetPartitionAge(); age != 0 && m.attachment != nil && now.Sub(m.connectedTime) > age {
+		m.room.witnessTime = now
+	}
 }
 
 // setAbsence replicates duration, so that a takeover does not restart the timeout.

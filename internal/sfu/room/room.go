@@ -138,6 +138,8 @@ type Room struct {
 	reactions *reaction.Counter
 	// takeoverTime is 0 unless the room has come from a replica.
 	takeoverTime eventloop.Time
+	// witnessTime is when a member last showed that the room has stayed with this owner through a partition, or 0.
+	witnessTime eventloop.RunningTime
 	// attachedTime is when the room last had a client, or verified its ownership for lack of one.
 	attachedTime eventloop.Time
 	isClosed     bool

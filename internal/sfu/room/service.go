@@ -1,6 +1,8 @@
 package room
 
 import (
+	"time"
+
 	"github.com/curvato/steadycall/internal/cluster/calls"
 	"github.com/curvato/steadycall/internal/cluster/datakey"
 	"github.com/curvato/steadycall/internal/cluster/generation"
@@ -30,8 +32,9 @@ type Config struct {
 	// IsStoreRecovering reports whether the generation after that of GetGeneration waits to open, or may do so
 	// unnoticed because the process has been paused.
 	IsStoreRecovering func() bool
-	// IsAnyRegionCutOff reports whether no member may time out, because no node of some region answers.
-	IsAnyRegionCutOff func() bool
+	// IsRegionCutOff reports whether no node of region answers. GetPartitionAge returns the longest such silence, or 0.
+	IsRegionCutOff  func(region string) bool
+	GetPartitionAge func() time.Duration
 	// SettleOutage calls CreditOutage on every room, if the store has had an outage since the previous call.
 	SettleOutage func()
 

@@ -9,6 +9,7 @@ package storeaccess
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/generation"
@@ -89,6 +90,15 @@ func (s *Access) TakeOutageDuration() time.Duration {
 
 // IsFailing reports whether the latest transaction has failed.
 func (s *Access) IsFailing() bool { return s.path.failureStartTime != 0 }
+
+// GetOutageDuration returns for how long every transaction has failed, or 0. It is also 0 once a peer reaches the store
+// again: the node then reconnects, or becomes isolated.
+func (s *Access) GetOutageDuration() time.Duration {
+	if !s.IsFailing() || slices.ContainsFunc(s.monitor.ListPeers(), s.path.hasLaterReply) {
+		return 0
+	}
+	return s.path.config.Loop.Now().Sub(s.path.failureStartTime)
+}
 
 // IsUnstable reports whether transactions have failed or been slow for much of the recent time.
 func (s *Access) IsUnstable() bool { return s.path.isUnstable() }

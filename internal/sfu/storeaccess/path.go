@@ -108,8 +108,13 @@ func newProbeRead() store.Transaction {
 // hasReachedStore reports whether peer could own a room, has had a reply from the store since this node's
 // failures began, and finds the store mostly prompt.
 func (p *storePath) hasReachedStore(peer *liveness.Peer) bool {
+	return p.hasLaterReply(peer) && !peer.Load.IsDraining &&
+		(!peer.Load.IsStoreUnstable || p.config.Loop.Now().Sub(p.failureStartTime) >= longIsolationTimeout)
+}
+
+// hasLaterReply reports whether the store serves peer, and has answered it since this node's failures began.
+func (p *storePath) hasLaterReply(peer *liveness.Peer) bool {
 	load := peer.Load
-	return peer.IsUp(detector.StandbyTimeout) && !load.IsDraining && !load.IsStoreUnreachable &&
-		(!load.IsStoreUnstable || p.config.Loop.Now().Sub(p.failureStartTime) >= longIsolationTimeout) &&
+	return peer.IsUp(detector.StandbyTimeout) && !load.IsStoreUnreachable &&
 		load.StoreReplyAge != 0 && peer.AnsweredTime.Add(-load.StoreReplyAge) > p.failureStartTime
 }
