@@ -22,7 +22,7 @@ The clock offset of the sender reports was rejected on paper: it stays too high 
 That leaves packets in flight at the takeover, RTCP, a stream that sends nothing in that second, and a replica from commit 7f5a4ee. A client whose clock stood still just before a takeover can lose 1 s of media.
 
 **Tests.** `TestRestoredCipherRefusesReplays`, `TestNewOwnerRefusesReplayOfIdleStream`, `TestEachStandbyConvertsAReplicasArrivalTimeToItsOwnClock` and `TestNewOwnerRefusesReplayFromJustBeforeTakeover`,
-whose client now sends the absolute send time, as the SDKs do. `TestNewOwnerRefusesReplayOfPacketThatWasInFlightAtTakeover` is an expected failure.
+whose client now sends the absolute send time, as the SDKs do.
 
 **Firefox's audio.** A developer (a model) logged the extension in a node. All 947 packets of Chromium's microphone, camera and screen had it, and all 873 of Firefox 153's video, but none of its 393 audio packets.
 So the second fix does not cover those. Using RTP timestamps instead was first rejected on paper: they count sent samples and can fall behind in a mute, so the new owner could refuse live speech.
@@ -33,3 +33,18 @@ A steady stream causes no further replica. A stream whose timestamps stop in the
 Tests: `TestNewOwnerRefusesReplayWithoutSendTimeFromJustBeforeTakeover` and `TestNewOwnerAcceptsLiveAudioWithoutSendTimeAfterItsTimestampsHaveStopped`.
 
 With the send time, `TestNewOwnerRefusesReplayOfIdleStream` also passed when the replica had no packet indexes. `TestNewOwnerRefusesReplayOfIdleStreamWithoutSendTime` fails then.
+
+**Fourth fix: packets in flight.** A running old owner accepts packets until the client follows the nomination. Refusing media until its acknowledgement was rejected above, because a replay can follow that.
+Together with the send times it works: the range now ends at the acknowledgement, and nothing is accepted before it, for up to 1 s. `TestNewOwnerRefusesReplayOfPacketThatWasInFlightAtTakeover` passes.
+
+A lost or slow acknowledgement now costs live packets. The gaps in ms, as p50 / p99, of `sim scenarios/repeated-failover.yaml --scale 0.5 --duration 45s`, with about 285 each, measured before the limit of 1 s was added:
+
+| Seed | Audio before | Audio after | Video before | Video after | Rejoins |
+|---|---|---|---|---|---|
+| 9101 | 328 / 478 | 332 / 546 | 414 / 847 | 417 / 876 | 3, 5 |
+| 9102 | 316 / 616 | 315 / 433 | 383 / 722 | 381 / 808 | 1, 1 |
+| 9103 | 297 / 503 | 297 / 481 | 393 / 713 | 392 / 692 | 2, 2 |
+
+No run had a violation. With `region-loss.yaml --scale 0.1`, the same seeds had equal audio gaps, and one video median rose by 27 ms.
+
+**What is left** needs an attacker who also drops the client's packets: a stream that delivers nothing for a second after the takeover, or an acknowledgement that is withheld for that long. RTCP can still be replayed until the client's first report.

@@ -48,6 +48,11 @@ func newReplayRange(takeoverTime eventloop.Time, replica *connection.Replica) (s
 	return sent
 }
 
+// ExtendReplayRange moves the takeover of the range to now, when the client has stopped sending to the previous owner.
+func (u *Uplink) ExtendReplayRange(replica *connection.Replica) {
+	u.replayRange = newReplayRange(u.engine.Loop.Now(), replica)
+}
+
 // listAudioArrivals returns the newest packet of each running audio stream that lacks the absolute send time, as Firefox's do.
 func (u *Uplink) listAudioArrivals(now eventloop.Time) (arrivals []connection.ClockAnchor) {
 	for _, source := range []*Microphone{&u.Microphone, u.ScreenAudio} {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/internal/transport/ice"
 	"github.com/curvato/steadycall/internal/transport/secure"
 )
@@ -108,7 +107,6 @@ func TestNewOwnerRefusesReplayWithoutSendTimeFromJustBeforeTakeover(t *testing.T
 }
 
 func TestNewOwnerRefusesReplayOfPacketThatWasInFlightAtTakeover(t *testing.T) {
-	expectedfailure.Mark(t, "a running old owner accepts packets until the client follows the nomination, at an instant that the new owner does not know")
 	f := startCall()
 	f.loop.RunFor(time.Second)
 	f.standby.HandleCommand(mediaplane.PromoteRoom{Room: standbyRoom})

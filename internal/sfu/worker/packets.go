@@ -70,7 +70,7 @@ func (s *session) handleSRTP(source ice.Endpoint, kind secure.PacketKind, packet
 }
 
 func (s *session) decryptRTP(packet []byte) ([]byte, error) {
-	if s.isInherited && s.participant.WasSentBeforeTakeover(packet) {
+	if s.isInherited && (!s.pollSwitch() || s.participant.WasSentBeforeTakeover(packet)) {
 		return nil, secure.ErrReplay
 	}
 	plaintext, err := s.cipher.DecryptRTP(s.worker.receiveBuffer, packet)

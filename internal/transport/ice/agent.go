@@ -117,6 +117,11 @@ func (a *Agent) GetNominee() (endpoint Endpoint, isFound bool) {
 	return a.preferred.endpoint, true
 }
 
+// IsNominationAcknowledged reports whether the client has answered a nomination on one of the present pairs.
+func (a *Agent) IsNominationAcknowledged() bool {
+	return slices.ContainsFunc(a.pairs, func(p *pair) bool { return p.isNominated })
+}
+
 // StartNominating makes the Agent an owner's.
 func (a *Agent) StartNominating() {
 	a.isNominating = true
