@@ -1,0 +1,39 @@
+# Three bugs that need another trust model, and three leads that are no bugs
+
+These were examined by reading and argument. No code was built for them.
+
+## One host's secrets open the cluster (K10)
+
+| Option | Why it does not close the hole |
+|---|---|
+| Asymmetric tokens | A gateway signs invitations and resume tokens, so it still holds a key that admits to any room. Every application would also have to change its signer. |
+| A certificate for each process | A stolen one could be revoked alone. Until then its holder is a node: it may claim any room, because any node must be able to recover any room. |
+| Store accounts by role | A node writes every room's keys for the same reason, and so can delete a revocation. |
+
+Containing a host needs rooms that are tied to hosts, which is the opposite of failover. Separate clusters give that today.
+
+## An unwitnessed rollback (K16)
+
+If every disk returns to an earlier instant and every process ends, all state equals that after a power loss at that instant, which must resume without an operator. So only a witness outside those disks can tell.
+
+| Witness | Result |
+|---|---|
+| A file on each node | A rollback of the hosts takes it too, and a replaced container has none. It would narrow the case, and give stateless roles a disk. |
+| The clock | A long outage looks the same. |
+| Resume tokens and the memory of processes | In use |
+
+A first message index from the clock would only hide the checker's finding: no client sees an index twice, and the old answers would remain.
+
+## A false acknowledgement of a removal (K19)
+
+Awaiting the other members instead needs an acknowledgement of someone else's leave, which no released SDK sends. Each removal after a crash would then answer 202 until the node is retired.
+Any one member who is offline would cause the same, and two modified clients could still keep talking. Only the cut-off node knows whom it serves, and a lease that ended its calls would stop media whenever the store is down.
+`retire` is the operator's proof that it serves nobody.
+
+## Leads
+
+| Lead | Finding |
+|---|---|
+| A token joined after `remove` had answered `not-found` | The run's target was a viewer who could leave at any moment, and half of its removals are a host's. That command finds no former member of an open room, and its error says that nothing has changed (`TestHostsRemovalThatFindsNoMemberRevokesNothing`). The checker expects the server API's rule, which revokes despite its 404. The log does not say who sent that removal, so this is an inference. |
+| After a gap, the SDKs drop a server message with an expired key | The ID covers the key, the recipient, the topic and the text. Such a message repeats an action that the client has received, and each new action needs a new key. Delivering it would repeat messages after a loss of the store. |
+| A rolling restart and a loss of the store drop webhooks (K4) | A room with undelivered events keeps an owner and standbys, and a drain moves it. `TestWaitingWebhooksSurviveARollingRestartAndALossOfTheStore` passes without a change. |
