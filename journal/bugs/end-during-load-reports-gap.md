@@ -1,12 +1,15 @@
-# An end just after a takeover gave needless gaps
+# An end or a removal just after a takeover gave needless gaps
 
 **Found by** an independent tester (a model), once: nine members got a `dataGap` after a drain.
 
 **Cause.** The first guess was that `FindLastReceivedIndex` counts messages in flight. That is right, since they commit with the leave. But until a new owner has loaded the data log, it can only answer with the room's last index,
 so an end gave a gap to everyone who was not a recipient of the last message. Virtual time shows that. The tester's run was not repeated, so it may have had another cause.
 
-**Fix.** An end waits for the load, like the commands that set state. It then also delivers the messages that members lack.
+**Fix.** An end and a removal wait for the load, like the commands that set state. They then also deliver the messages that the members lack.
+At first only an end waited. Two runs of random faults on real processes then had 2 and 5 gaps; the four that were inspected came at a member's own removal.
 
-**What remains.** A removal does not wait, since the load can take seconds. The removed member can get such a gap.
+**Cost.** Just after a takeover, a removal takes one more read for each 256 KiB of retained messages.
 
-**Test.** `TestEndDuringTheLoadOfTheDataLogReportsNoNeedlessGap`.
+**What remains.** A join does not wait, so the member that it replaces can get such a gap.
+
+**Tests.** `data_load_test.go` in `internal/sfu/control`.

@@ -23,8 +23,8 @@ const (
 func (r *Room) HandleAdminRequest(request *wire.AdminRequest, reply func(wire.AdminReply)) {
 	r.runAfterLoad(func() {
 		switch {
-		// Only the loaded data log has the messages that precede an end. A mute or a removal does not wait for it.
-		case request.Action == wire.AdminRunCommand, request.Action == wire.AdminEndRoom:
+		// Only the loaded data log has the messages that precede a leave.
+		case request.Action == wire.AdminRunCommand, request.Action == wire.AdminEndRoom, request.Action == wire.AdminRemove:
 			r.runAfterDataLoad(func() { r.runCommand(*request, reply) })
 		case request.Action == wire.AdminSendData:
 			r.runAfterDataLoad(func() { r.sendServerData(request, reply) })
