@@ -41,6 +41,9 @@ func CheckSettings(process *role.Process) error {
 // Run runs the sfu role. When ctx ends, it moves its calls to other nodes and returns.
 func Run(ctx context.Context, process *role.Process) error {
 	hugepage.ReserveHeap(min(heapBytesPerCore*uint64(runtime.GOMAXPROCS(0)), hugepage.MaxServerBytes))
+	if err := hugepage.CollapseText(); err != nil {
+		process.Logger.Debug("the executable stays on small pages, which costs about 1% more CPU", "error", err)
+	}
 	applyContainerLimits(process)
 	settings := &process.Config.SFU
 	candidates, err := listCandidates(settings)

@@ -1,4 +1,4 @@
-// Package hugepage puts the Go heap on transparent huge pages, on Linux, which halves
+// Package hugepage puts the Go heap and the machine code on transparent huge pages, on Linux, which halves
 // the cost of a cache miss in a virtual machine (journal/media-cost.md).
 package hugepage
 
