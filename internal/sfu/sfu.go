@@ -13,6 +13,7 @@ import (
 	"github.com/curvato/steadycall/internal/ops/config"
 	"github.com/curvato/steadycall/internal/ops/monitoring"
 	"github.com/curvato/steadycall/internal/ops/webhook"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/platform/gctuner"
 	"github.com/curvato/steadycall/internal/platform/hugepage"
 	"github.com/curvato/steadycall/internal/role"
@@ -135,12 +136,17 @@ func (s *server) postRoomEvent(event outbox.Event, done func(isRetryable bool, e
 
 // postWorkerEvent passes an event from a worker's thread to the control loop.
 func (s *server) postWorkerEvent(event mediaplane.Event) {
-	post := s.peer.Runner.Post
-	// Heartbeat replies may be waiting for it.
-	if _, isProbeReply := event.(mediaplane.ProbeReply); isProbeReply {
-		post = s.peer.Runner.PostUrgent
+	var options eventloop.PostOptions
+	switch event := event.(type) {
+	case mediaplane.ProbeReply:
+		// Heartbeat replies may be waiting for it.
+		options = eventloop.PostOptions{IsUrgent: true, IsDeferred: event.HasLaterReply}
+	case mediaplane.ReplicaChanged:
+		options.IsDeferred = event.IsRoutine
+	case mediaplane.QualitySampled:
+		options.IsDeferred = true
 	}
-	post(func() { s.node.HandleEvent(event) })
+	s.peer.Runner.PostWithOptions(func() { s.node.HandleEvent(event) }, options)
 }
 
 func (s *server) getStatus(ctx context.Context) (monitoring.Status, error) {

@@ -50,19 +50,34 @@ func NewRunner() *Runner {
 
 // Post queues callback to run on the loop, in posting order. It never blocks,
 // so a caller that posts on behalf of a remote peer must bound its own backlog.
-func (r *Runner) Post(callback func()) { r.postTask(task{callback: callback}) }
+func (r *Runner) Post(callback func()) { r.PostWithOptions(callback, PostOptions{}) }
 
-// PostUrgent is Post, except that callback overtakes the other functions when a pass is long.
+// PostUrgent is Post with PostOptions.IsUrgent.
 func (r *Runner) PostUrgent(callback func()) {
-	callback = sync.OnceFunc(callback)
-	r.postTask(task{callback, callback})
+	r.PostWithOptions(callback, PostOptions{IsUrgent: true})
 }
 
-func (r *Runner) postTask(added task) {
+// PostOptions modify when a posted function runs.
+type PostOptions struct {
+	// IsUrgent lets it overtake the other functions when a pass is long.
+	IsUrgent bool
+	// IsDeferred saves a thread's wake-up: it waits for the next pass that a timer or another function starts.
+	IsDeferred bool
+}
+
+// PostWithOptions is Post, modified by options.
+func (r *Runner) PostWithOptions(callback func(), options PostOptions) {
+	added := task{callback: callback}
+	if options.IsUrgent {
+		added.callback = sync.OnceFunc(callback)
+		added.urgentPart = added.callback
+	}
 	r.mutex.Lock()
 	r.posted = append(r.posted, added)
 	r.mutex.Unlock()
-	r.wakeRun()
+	if !options.IsDeferred {
+		r.wakeRun()
+	}
 }
 
 // PostAndRun is Post, except that the caller runs one pass itself if the loop is idle. urgentPart may be nil. When a

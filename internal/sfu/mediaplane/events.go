@@ -49,6 +49,8 @@ type NominationIgnored struct{ Key SessionKey }
 type ReplicaChanged struct {
 	Key     SessionKey
 	Replica *Replica
+	// IsRoutine means that a periodic poll has found the change, so that it may wait for the control loop's next tick.
+	IsRoutine bool
 }
 
 // SlotsChanged carries a message for the session's client.
@@ -87,6 +89,8 @@ type SilenceReported struct {
 type ProbeReply struct {
 	WorkerIndex int
 	Sequence    uint64
+	// HasLaterReply means that another worker has yet to answer, so that this reply need not wake the control loop.
+	HasLaterReply bool
 	// BusyTime is the time that the worker's loop has spent not waiting.
 	BusyTime time.Duration
 	// ResidenceTimes holds the time from each datagram's arrival at the host until what it caused was sent.

@@ -23,6 +23,7 @@ type commandQueue struct {
 func (h *shard) postCommand(command mediaplane.Command) {
 	if _, isProbe := command.(mediaplane.Probe); isProbe {
 		// Its reply describes the worker's input, and so must follow the datagrams of the pass.
+		h.server.probes.add()
 		h.runner.Post(func() { h.worker.HandleCommand(command) })
 		return
 	}

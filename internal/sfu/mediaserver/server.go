@@ -53,6 +53,7 @@ type Server struct {
 	shards       []*shard
 	shardIndexes []int
 	routes       routeTable
+	probes       pendingProbes
 	streams      *stream.Server
 }
 

@@ -77,10 +77,12 @@ func (h *shard) sendDatagram(destination ice.Endpoint, packet []byte) {
 }
 
 func (h *shard) emitEvent(event mediaplane.Event) {
-	if reply, isReply := event.(mediaplane.ProbeReply); isReply {
-		reply.ResidenceTimes = h.residenceTimes
-		reply.Dropped.SocketOverflow = h.socket.GetDropCount() + h.queueDropCount.Load()
-		event = reply
+	reply, isReply := event.(mediaplane.ProbeReply)
+	if !isReply {
+		h.server.config.Emit(event)
+		return
 	}
-	h.server.config.Emit(event)
+	reply.ResidenceTimes = h.residenceTimes
+	reply.Dropped.SocketOverflow = h.socket.GetDropCount() + h.queueDropCount.Load()
+	h.server.probes.emitReply(reply, h.server.config.Emit)
 }
