@@ -10,6 +10,7 @@ import (
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/media/transmit"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/platform/prefetch"
 )
 
 // journal/fallback-parity.md has the effect of each of these.
@@ -103,6 +104,7 @@ func (d *downlink) collectParityFrames(now eventloop.Time) []parity.Frame {
 		if f == nil || now.Sub(record.SendTime) > parityWindowTime {
 			return true
 		}
+		prefetch.Slice(f.Data)
 		engine.parityFrames = append(engine.parityFrames, parity.Frame{
 			ID: parity.NewFrameID(int(record.Slot), record.Timestamp), Timestamp: record.Timestamp, Data: f.Data,
 			Sequence: record.Sequence, PictureID: record.Numbering.PictureID, TL0Index: record.Numbering.Tl0Index,
