@@ -30,7 +30,9 @@ var (
 // flow is RTP or RTCP in one direction.
 type flow struct {
 	transform transform
-	streams   streamTable
+	// gcm is the target of transform for AES-GCM. A separate allocation would be one more dependent cache miss.
+	gcm     gcmTransform
+	streams streamTable
 }
 
 type sessionCipher struct {
@@ -51,12 +53,18 @@ func NewCipher(config secure.CipherConfig) (secure.Cipher, error) {
 	c := &sessionCipher{[...]flow{
 		secure.OutboundRTP:  {transform: newTransform(config.Keys, isServer, labelRTP)},
 		secure.OutboundRTCP: {transform: newTransform(config.Keys, isServer, labelRTCP)},
-		secure.InboundRTP:   {newTransform(config.Keys, !isServer, labelRTP), inbound},
-		secure.InboundRTCP:  {newTransform(config.Keys, !isServer, labelRTCP), inbound},
+		secure.InboundRTP:   {transform: newTransform(config.Keys, !isServer, labelRTP), streams: inbound},
+		secure.InboundRTCP:  {transform: newTransform(config.Keys, !isServer, labelRTCP), streams: inbound},
 	}}
 	for _, restored := range config.InboundIndexes {
 		c.flows[secure.InboundRTP].streams.restoreStream(restored.SSRC, restored.Index)
 		c.flows[secure.InboundRTCP].streams.restoreStream(restored.SSRC, restored.RTCPIndex)
+	}
+	for index := range c.flows {
+		f := &c.flows[index]
+		if gcm, isGCM := f.transform.(*gcmTransform); isGCM {
+			f.gcm, f.transform = *gcm, &f.gcm
+		}
 	}
 	return c, nil
 }

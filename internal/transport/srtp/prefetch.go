@@ -13,11 +13,7 @@ func (c *sessionCipher) Prefetch(stage int, kind secure.Flow) {
 			prefetch.Object(&c.flows[kind])
 		}
 	case 1:
-		prefetch.Target(c.flows[kind].transform)
+		prefetch.Target(c.flows[kind].gcm.aead)
 		prefetch.Slice(c.flows[kind].streams.streams)
-	case 2:
-		if gcm, isGCM := c.flows[kind].transform.(*gcmTransform); isGCM {
-			prefetch.Target(gcm.aead)
-		}
 	}
 }
