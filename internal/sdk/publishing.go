@@ -3,6 +3,7 @@ package sdk
 import (
 	"slices"
 
+	"github.com/curvato/steadycall/internal/sdk/uplink"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -65,6 +66,9 @@ func (c *Client) buildUpdate() *protocol.Update {
 
 func (c *Client) applyPublishing(publishing protocol.Publishing) {
 	c.publishing = publishing
+	if !publishing.Screen {
+		c.screenChain = uplink.ScreenChain{}
+	}
 	if sender := c.getSender(); sender != nil {
 		sender.SetPublishing(publishing)
 	}

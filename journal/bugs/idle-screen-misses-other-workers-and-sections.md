@@ -1,11 +1,16 @@
-# An idle screen's picture does not reach every viewer
+# An idle screen's picture did not reach every viewer
 
-**Open. Found by** an independent tester (a model), with a screen that sends frames only when it changes, and answers no keyframe request.
+**Found by** an independent tester (a model), with a screen that sends frames only when it changes, and answers no keyframe request.
 
-| Viewer | Result | Cause | Expected failure |
+| Viewer | Result | Cause | Test |
 |---|---|---|---|
-| On a worker that the room began to use later | No picture | Nothing copies a chain between the partitions of one node | `TestLateViewerOnANewWorkerGetsAnIdleScreen` |
-| The first in a new section | No picture | The bridge has its own cache of packets, and starts empty | `TestFirstViewerOfANewSectionGetsAnIdleScreen` |
-| One whose section was taken over while the slide changed | The previous slide | An inherited tile refuses a copied chain, since the replica does not say which picture it has | `TestViewerGetsTheSlideThatChangedDuringItsTakeover` |
+| On a worker that the room began to use later | No picture | Nothing copied a chain between the partitions of one node | `TestLateViewerOnANewWorkerGetsAnIdleScreen` |
+| The first in a new section | No picture | The bridge had its own cache of packets, which started empty | `TestFirstViewerOfANewSectionGetsAnIdleScreen` |
+| One whose section was taken over while the slide changed | The previous slide | The replica did not say which picture the tile had, so it refused every copied chain | `TestViewerGetsTheSlideThatChangedDuringItsTakeover` |
+| One who joined after the sender's takeover or new session | No picture | Only the previous owner had the frames | `TestLateViewerOfScreenThatWasIdleThroughATakeoverGetsAPicture`, `TestSenderRepeatsItsIdleScreenInANewSession`, `test/browser/still-screen.test.js` |
+| Any, if the slide changed during the sender's takeover | The previous slide | No node had received the change | `TestSenderRepeatsItsIdleScreenToANewOwner` |
+| A recorder | A gap | The chain has pictures from before the recording | `test/browser/recording.test.js` |
 
-Each test passes without its trigger. No fix was tried: the three need one cache, at the sender's partition, and the picture's timestamp in a tile's replica.
+**Fix.** [One cache, which the sender refills](../idle-screen-cache.md).
+
+**Still open.** A recording lacks the idle screen of a Go application that ignores keyframe requests: `TestRecordingHasTheScreenThatIsIdleAtItsStart`.

@@ -15,6 +15,9 @@ import { buildCommand, waitUntil } from './harness/process.js';
 const NAME = '../<img src=x onerror=alert(1)>';
 const TIMEOUT_MS = 120_000;
 
+/** @param {Track} track */
+const isIdleScreen = ({ identity, source }) => identity === 'Ada' && source === 'screen';
+
 /**
  * Returns the number of frames from `startSeconds` on, and asserts that ffmpeg reports no error.
  * @param {string} path
@@ -58,6 +61,18 @@ test("a host records Chromium's sources through a crash, and ffmpeg composes the
     return waitUntil(`${trackCount} files have fresh media`, () => findDirectory() && hasFreshTracks(), TIMEOUT_MS);
   };
 
+  // This canvas stops changing before the recording starts.
+  await page.evaluate(async () => {
+    const canvas = Object.assign(document.createElement('canvas'), { width: 320, height: 180 });
+    const context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext('2d'));
+    const [track] = canvas.captureStream().getVideoTracks();
+    await probe.room.localParticipant.publishTrack('screen', track);
+    for (const colour of ['red', 'lime', 'blue']) {
+      context.fillStyle = colour;
+      context.fillRect(0, 0, canvas.width, canvas.height);
+      await new Promise((resolve) => setTimeout(resolve, 300));
+    }
+  });
   await page.click('[aria-controls=people-panel]');
   // A slow machine can miss the recorder's timeout.
   const startRecording = async () => {
@@ -67,6 +82,12 @@ test("a host records Chromium's sources through a crash, and ffmpeg composes the
   };
   await waitUntil('the recording has started', startRecording, TIMEOUT_MS);
   await page.waitForSelector('#recording:not([hidden])');
+  await waitUntil(
+    'the idle screen has a file',
+    () => findDirectory() && readManifest().tracks.some((track) => isIdleScreen(track) && track.file),
+    TIMEOUT_MS,
+  );
+  await page.evaluate(() => probe.room.localParticipant.setScreenShareEnabled(false));
 
   // The guest's camera starts as VP9, which the recorder does not accept.
   const guest = await call.addClient(browser, NAME, { codec: 'vp9' });
@@ -92,9 +113,10 @@ test("a host records Chromium's sources through a crash, and ffmpeg composes the
   const [directory, { tracks }] = [String(findDirectory()), readManifest()];
   assert.deepEqual(tracks.map(({ identity, source }) => `${identity} ${source}`).sort(), [
     ...['camera', 'microphone', 'screen', 'screen-audio'].map((source) => `${NAME} ${source}`),
-    ...['camera', 'microphone'].map((source) => `Ada ${source}`),
+    ...['camera', 'microphone', 'screen'].map((source) => `Ada ${source}`),
   ]);
-  for (const { file, durationMs } of tracks) {
+  assert.ok(decodeFile(join(directory, String(tracks.find(isIdleScreen)?.file))) > 0);
+  for (const { file, durationMs } of tracks.filter((track) => !isIdleScreen(track))) {
     const path = join(directory, String(file));
     const [frameCount, laterFrameCount] = [decodeFile(path), decodeFile(path, durationMs / 2000)];
     assert.ok(

@@ -143,5 +143,12 @@ test('a still screen in Chromium', async (context) => {
     await waitForColour('red');
     await viewer.evaluate((state, video) => state.track.detach(video), firstVideo);
   });
+
+  await context.test('reaches a viewer who joins after a takeover', async () => {
+    await viewer.evaluate((state) => state.room.disconnect());
+    process.kill((await cluster.waitUntilProtected(ROOM, 1)).pid, 'SIGKILL');
+    const lateViewer = await viewerClient.page.evaluateHandle(joinViewer, await cluster.fetchToken(ROOM, 'late'));
+    await waitUntil('the late element shows red', () => lateViewer.evaluate((state) => state.readColour() === 'red'));
+  });
   assert.deepEqual(viewerClient.pageErrors, []);
 });

@@ -2,7 +2,7 @@
 /** @import { Layout } from './layout.js' */
 /** @import { Answer, Encodings, Offer, Source, StandbyOffer } from './protocol.js' */
 import { getSlotIndex, parseLayout } from './layout.js';
-import { AUDIO_SLOT_COUNT, BEACON_STREAM_ID, FIRST_AUDIO_SLOT_INDEX } from './protocol.js';
+import { AUDIO_SLOT_COUNT, BEACON_STREAM_ID, FIRST_AUDIO_SLOT_INDEX, UPLINK_INDEXES } from './protocol.js';
 import {
   acceptAudioNack,
   acceptStereo,
@@ -22,6 +22,7 @@ import {
   selectSections,
   splitSections,
 } from './sdp.js';
+import { ScreenRefresher } from './screen-refresher.js';
 import { SectionFilter } from './section-filter.js';
 import { configureFallbackSender, configureSenders, replaceAudio, requestKeyframe } from './senders.js';
 import { SilenceReporter } from './silence-report.js';
@@ -93,6 +94,7 @@ export class MediaSession {
   #refreshTime = -Infinity;
   #layout;
   #sectionFilter;
+  #screenRefresher = new ScreenRefresher();
   /** The latest SDP that has been applied, with all of its m-lines. */
   #appliedSdp = '';
   /**
@@ -207,6 +209,7 @@ export class MediaSession {
       if (!this.#offer) return;
       const { getLocalTrack } = this.#handler;
       await configureSenders(this.connection, getLocalTrack, this.#steering, this.#cameraCodec);
+      this.#screenRefresher.watchSender(this.connection.getSenders()[UPLINK_INDEXES.screen]);
       const sender = this.#fallbackUplink?.sender;
       if (sender) await configureFallbackSender(sender, getLocalTrack('camera'), this.#steering.fallback);
       await this.#sendScreenAudio(this.#handler.getScreenAudioTrack?.() ?? null);
@@ -246,6 +249,7 @@ export class MediaSession {
 
   close() {
     this.silenceReporter.close();
+    this.#screenRefresher.close();
     this.connection.close();
   }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/media/sizelimit"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/protocol"
@@ -27,6 +28,8 @@ type Replica struct {
 	Tiles             []protocol.TileState
 	Estimate          bwe.Bitrate
 	TransportSequence uint16
+	// ScreenPictures holds the pictures of idle screens that the client has received in full.
+	ScreenPictures []ScreenPicture
 	// LossRate is the downlink's background loss, as a fraction.
 	LossRate float64
 	// RTT is the round-trip time with empty queues, or 0 if unknown.
@@ -76,6 +79,15 @@ func (r *Replica) ShiftArrivalTimes(offset time.Duration) {
 type ClockAnchor struct {
 	SSRC, Timestamp uint32
 	Time            eventloop.Time
+}
+
+// ScreenPicture identifies a picture of a member's screen on every node.
+type ScreenPicture struct {
+	MemberID protocol.MemberID
+	// SSRC is that of the lowest layer.
+	SSRC uint32
+	// Timestamps holds that of each layer's latest frame, or 0 if the node has had none.
+	Timestamps [profile.ScreenLayerCount]uint32
 }
 
 // LayerTimestamp relates the RTP clock of a video stream to those of the sender's other streams.

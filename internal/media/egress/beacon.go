@@ -52,6 +52,9 @@ func (t *tile) isSourceIdle(now, listTime eventloop.Time) bool {
 	if !source.IsScreen() {
 		return source.Sender != nil && source.IsSilent(now) && !t.canUseFallback(now) && source.PacketTime < max(listTime, 1)
 	}
+	if source.HasOldChain && !source.Layers[0].IsBroken && t.layer < 0 && t.hasPresentPicture() {
+		return true
+	}
 	if source.FrameTime == 0 {
 		return !source.Layers[0].HasStream() && now.Sub(source.PacketTime) > SourceIdleTime
 	}

@@ -20,7 +20,7 @@ func (t *tile) getIdleWait(now eventloop.Time) time.Duration {
 
 // isStoppedOnIdleScreen reports whether the tile should stop waiting for a keyframe, and take the chain. A long chain is the last resort.
 func (t *tile) isStoppedOnIdleScreen(now eventloop.Time) bool {
-	if t.track.Cache.ChainBytes > frames.MaxChainBytes {
+	if t.track.Cache.ChainBytes > frames.MaxChainBytes && !t.track.HasOldChain {
 		return t.getIdleWait(now) > ingest.UnansweredScreenWait
 	}
 	return t.getIdleWait(now) > ingest.ResumeWait
@@ -53,12 +53,13 @@ func (t *tile) wouldReplayHistory(now eventloop.Time) bool {
 // awaitsEstimate reports whether the tile's replay waits for the probes that may raise the estimate to what the upper chain needs.
 func (t *tile) awaitsEstimate(now eventloop.Time) bool {
 	return t.canUseUpperChain(now) && t.getReplayLayer(now) == 0 &&
-		(!t.receiver.IsConnected || now.Sub(max(t.pauseTime, t.receiver.ConnectionTime)) <= ingest.ResumeWait)
+		(!t.receiver.IsConnected || now.Sub(max(t.pauseTime, t.receiver.ConnectionTime, t.track.CachedFrameTime)) <= ingest.ResumeWait)
 }
 
 // awaitsIdleSender reports whether only the sender can give the tile a picture. One that the previous owner sent is still valid.
 func (t *tile) awaitsIdleSender(now eventloop.Time) bool {
-	return t.getIdleWait(now) > ingest.UnansweredScreenWait && now.Sub(t.track.PacketTime) > ingest.ResumeWait && (!t.hasInheritedPicture || t.paused != "")
+	return t.getIdleWait(now) > ingest.UnansweredScreenWait && now.Sub(t.track.PacketTime) > ingest.ResumeWait &&
+		(!t.hasInheritedPicture || t.paused != "") && !t.hasPresentPicture()
 }
 
 // pollMissedPicture leads a tile at a reduced frame rate to the last picture of an idle screen.
@@ -83,6 +84,7 @@ func (t *tile) pollMissedPicture(now eventloop.Time) {
 			return
 		}
 	}
+	t.pollConfirmedPicture()
 	needsRestart := hasMissedFrame
 	if t.idleReplayID == t.track.LastFrameID {
 		needsRestart = t.hasPictureLoss

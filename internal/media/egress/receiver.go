@@ -136,7 +136,7 @@ func (r *Receiver) AppendSenderReports(compound []byte, now eventloop.Time) []by
 
 // FillReplica sets the downlink's fields of replica.
 func (r *Receiver) FillReplica(replica *connection.Replica) {
-	replica.Tiles = slices.Clone(r.view.states)
+	replica.Tiles, replica.ScreenPictures = slices.Clone(r.view.states), r.view.listConfirmedPictures()
 	r.downlink.FillReplica(replica)
 	r.downlink.replicatedEstimate = replica.Estimate
 }

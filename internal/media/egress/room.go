@@ -93,6 +93,7 @@ func (r *Room) AppendRemoteDemands(demands []ingest.Demand, now eventloop.Time) 
 	for _, source := range r.tracks {
 		if len(source.tiles) > 0 && !source.HasLocalSender() {
 			demand := source.MeasureDemand(now)
+			demand.NeedsChain = source.NeedsChain(now)
 			demands, source.HasKeyframeRequest = append(demands, demand), demand.Urgency != keyframe.None
 		}
 	}

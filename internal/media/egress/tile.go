@@ -1,7 +1,6 @@
 package egress
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -94,6 +93,8 @@ type tile struct {
 	nextSlot  *videoSlot
 	// idleReplayID is the track's latest frame at the latest replay for an idle screen.
 	idleReplayID frames.ID
+	// confirmedPicture is the picture of an idle screen that the receiver is known to show, or zero.
+	confirmedPicture connection.ScreenPicture
 
 	// sentIDs holds the frames that were sent in full since the last keyframe.
 	sentIDs [sentWindow]frames.ID
@@ -208,7 +209,7 @@ func (t *tile) canReplayChain(now eventloop.Time) bool {
 	if t.omitsHistory && t.wouldReplayHistory(now) {
 		return false
 	}
-	if t.track.HasOldChain && t.hasInheritedPicture && t.paused == "" {
+	if t.track.HasOldChain && (t.track.IsUplinkDelayed(now) || t.hasPresentPicture()) {
 		return false
 	}
 	if t.isMerged(now) {
@@ -241,7 +242,7 @@ func (t *tile) replayChain(now eventloop.Time) {
 	t.target.Layer = max(t.target.Layer, layer)
 	replayed, isIdle := t.track.Cache.GetChain(layer).Frames, t.track.IsIdleScreen(now)
 	if isIdle {
-		replayed = slices.SortedFunc(slices.Values(slices.Concat(replayed, t.track.Cache.Tails[layer])), func(first, second *frames.Frame) int { return cmp.Compare(first.ID, second.ID) })
+		replayed = t.track.Cache.ListDecodableFrames(layer)
 		t.idleReplayID = t.track.LastFrameID
 	}
 	for _, f := range replayed {
@@ -355,6 +356,7 @@ func (t *tile) switchLayer(now eventloop.Time, layer int) {
 	}
 	t.setLayer(layer)
 	t.hasPictureLoss, t.hasInheritedPicture = false, false
+	t.setConfirmedPicture(connection.ScreenPicture{})
 }
 
 func (t *tile) setLayer(layer int) {

@@ -39,6 +39,14 @@ func (t *track) CountTiles() int { return len(t.tiles) }
 
 func (t *track) HandleChainStart() { clear(t.detachedPositions) }
 
+func (t *track) HandleCachedFrame(layer int) {
+	for _, tile := range t.tiles {
+		if tile.layer == layer {
+			tile.stopForwarding()
+		}
+	}
+}
+
 func (t *track) HandleReset() {
 	for _, tile := range t.tiles {
 		tile.stopForwarding()

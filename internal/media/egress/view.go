@@ -53,6 +53,8 @@ type view struct {
 	rating      transmit.ReportedRating
 	// inherited is the previous owner's assignment of slots.
 	inherited []protocol.TileState
+	// inheritedPictures is Replica.ScreenPictures.
+	inheritedPictures []connection.ScreenPicture
 
 	// swap is valid until the next allocation.
 	swap slotSwap
@@ -70,7 +72,7 @@ func (v *view) initialize(r *Receiver, replica *connection.Replica) {
 	}
 	v.sharpSlots = v.slots[:r.Config.VideoSlots]
 	if replica != nil {
-		v.inherited = replica.Tiles
+		v.inherited, v.inheritedPictures = replica.Tiles, replica.ScreenPictures
 	}
 }
 
@@ -120,6 +122,7 @@ func (v *view) setTiles(requested []protocol.Tile) {
 			// A tile that the previous owner played keeps its claim on the link.
 			if slices.ContainsFunc(v.inherited, func(state protocol.TileState) bool { return state.Track == request.Track && state.Paused == "" }) {
 				t.target, t.hasInheritedPicture = allocator.Target{}, true
+				t.inheritConfirmedPicture()
 			}
 			t.track.tiles = append(t.track.tiles, t)
 			t.track.HandleNewTile()
@@ -324,6 +327,7 @@ func (v *view) handlePictureLoss(ssrc uint32) {
 		return
 	}
 	t.hasPictureLoss = true
+	t.setConfirmedPicture(connection.ScreenPicture{})
 	t.track.RequestKeyframe(now, keyframe.Recovery)
 }
 

@@ -6,12 +6,10 @@ import (
 
 	"github.com/curvato/steadycall/internal/media/forwarder"
 	"github.com/curvato/steadycall/internal/media/relay"
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/protocol"
 )
 
 func TestLateViewerOnANewWorkerGetsAnIdleScreen(t *testing.T) {
-	expectedfailure.Mark(t, "nothing copies a cached chain between the partitions of one node")
 	call := newSpreadCall(t)
 	screen := startScreenUntil(call.selectPartition(0), 3*time.Second)
 	call.loop.RunFor(5 * time.Second)
@@ -28,7 +26,6 @@ func TestLateViewerOnANewWorkerGetsAnIdleScreen(t *testing.T) {
 }
 
 func TestFirstViewerOfANewSectionGetsAnIdleScreen(t *testing.T) {
-	expectedfailure.Mark(t, "the bridge starts without the chains that the tracks have cached")
 	call := &sectionCall{testCall: newTestCall(t)}
 	openSection := func(index int) {
 		call.owners = append(call.owners, call.addNode(relay.Section{Endpoint: relay.Endpoint{Index: index}}, call.loop))
@@ -44,7 +41,6 @@ func TestFirstViewerOfANewSectionGetsAnIdleScreen(t *testing.T) {
 }
 
 func TestViewerGetsTheSlideThatChangedDuringItsTakeover(t *testing.T) {
-	expectedfailure.Mark(t, "an inherited tile refuses a copied chain without comparing the two pictures")
 	call := newSectionCall(t, "a", "b")
 	screen := call.announceSender(0, startScreenUntil(call.selectSection(0), 3*time.Second), allSources)
 	viewer := call.selectSection(1).addScreenReceiver(screen, goodLink)

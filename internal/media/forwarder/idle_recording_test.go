@@ -9,7 +9,7 @@ import (
 )
 
 func TestRecordingHasTheScreenThatIsIdleAtItsStart(t *testing.T) {
-	expectedfailure.Mark(t, "the cached chain has pictures from before the start, and the source answers no keyframe request")
+	expectedfailure.Mark(t, "the cached chain has pictures from before the start, and a Go application that answers no keyframe request has the only encoder")
 	call := newTestCall(t)
 	screen := startScreenUntil(call, 5*time.Second)
 	call.loop.RunFor(10 * time.Second)

@@ -123,6 +123,11 @@ func TestTileOfIdleScreenWithoutAChainIsPausedForItsSender(t *testing.T) {
 	call := newTestCall(t)
 	screen := startScreenUntil(call, 3*time.Second)
 	call.loop.RunFor(5 * time.Second)
+	// The sender ignores chain requests, as a browser does.
+	screen.dropsDownlink = func(packet []byte) bool {
+		first, _, err := rtppacket.ParseRTCP(packet)
+		return err == nil && first.Kind == rtppacket.KindApplication && first.IsChainRequest()
+	}
 	screen.continueFromReplica(allSources)
 	screen.participant.SetConnected(true)
 	receiver := call.addScreenReceiver(screen, goodLink)

@@ -136,7 +136,6 @@ func (s *sectionSet) completeDemands(now eventloop.Time, demands []ingest.Demand
 			continue
 		}
 		track := s.room.egress.FindTrack(demand.ID)
-		demand.NeedsChain = track.NeedsChain(now)
 		if isRestoring && track.FrameTime == 0 || demand.Urgency == keyframe.Recovery && s.isOverdueAfterRestart(now, demand.ID) {
 			demand.Urgency = max(demand.Urgency, keyframe.Outage)
 		}

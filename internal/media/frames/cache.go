@@ -1,6 +1,7 @@
 package frames
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -138,3 +139,21 @@ func (c *Cache) ExpireFrames(now eventloop.Time) {
 	}
 	c.Recent = slices.Delete(c.Recent, 0, count)
 }
+
+// ListDecodableFrames returns the chain of layer and those frames of its tail whose references are cached, in decode order.
+func (c *Cache) ListDecodableFrames(layer int) []*Frame {
+	listed := slices.Clone(c.GetChain(layer).Frames)
+	isMissing := func(id ID) bool {
+		return !slices.ContainsFunc(listed, func(other *Frame) bool { return other.ID == id })
+	}
+	for _, f := range c.Tails[layer] {
+		if !slices.ContainsFunc(f.References[:f.ReferenceCount], isMissing) {
+			listed = append(listed, f)
+		}
+	}
+	slices.SortFunc(listed, CompareIDs)
+	return listed
+}
+
+// CompareIDs orders the frames of one track by their arrival.
+func CompareIDs(first, second *Frame) int { return cmp.Compare(first.ID, second.ID) }

@@ -78,6 +78,8 @@ type Frame struct {
 // Info is what a codec reads from a frame's packets.
 type Info struct {
 	IsKey bool
+	// IsCached is for a frame with profile.ExtensionCached. It fills the cache, and is offered to no tile.
+	IsCached bool
 	// Layer is the simulcast or spatial layer, and temporal the temporal layer.
 	Layer    int
 	Temporal int

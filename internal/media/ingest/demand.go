@@ -21,7 +21,7 @@ type Demand struct {
 	// Urgency is that of the most urgent keyframe, which is needed on KeyframeLayer.
 	Urgency       keyframe.Urgency
 	KeyframeLayer int
-	// NeedsChain is that of Track.NeedsChain, and concerns only the node of the tiles.
+	// NeedsChain is that of Track.NeedsChain.
 	NeedsChain bool
 }
 
@@ -29,7 +29,7 @@ type Demand struct {
 func (d Demand) Merge(other Demand) Demand {
 	d.TileCount += other.TileCount
 	d.TopLayer, d.NeedsVP8 = max(d.TopLayer, other.TopLayer), d.NeedsVP8 || other.NeedsVP8
-	d.HasUncoveredTile = d.HasUncoveredTile || other.HasUncoveredTile
+	d.HasUncoveredTile, d.NeedsChain = d.HasUncoveredTile || other.HasUncoveredTile, d.NeedsChain || other.NeedsChain
 	d.ScreenLimit = mergeLimits(d.ScreenLimit, other.ScreenLimit)
 	if other.Urgency > d.Urgency {
 		d.Urgency, d.KeyframeLayer = other.Urgency, other.KeyframeLayer

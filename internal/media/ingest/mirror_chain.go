@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"github.com/curvato/steadycall/internal/media/connection"
-	"github.com/curvato/steadycall/internal/media/frames"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
@@ -12,9 +11,6 @@ func (u *Uplink) HasCamera() bool { return u.tracks[0].isPublished }
 
 // HasScreen reports whether the sender shares its screen.
 func (s *SenderState) HasScreen() bool { return s.publishing.Screen }
-
-// HasScreen reports whether the sender shares its screen.
-func (u *Uplink) HasScreen() bool { return u.tracks[1].isPublished }
 
 // NeedsChain reports whether the track is an idle screen whose present picture cannot be reached from its cache.
 func (t *Track) NeedsChain(now eventloop.Time) bool {
@@ -28,13 +24,7 @@ func (t *Track) NeedsChain(now eventloop.Time) bool {
 	return !isCopied && (len(t.Cache.Frames) == 0 || lowest.IsBroken || lacksLastPicture)
 }
 
-// silentAudience hides a track's frames from its tiles.
-type silentAudience struct{ Audience }
-
-func (silentAudience) OfferFrame(eventloop.Time, *frames.Frame) {}
-func (silentAudience) HandleLayerChange()                       {}
-
-// FillScreenCache takes the screen's packets since its layers' keyframes, if it NeedsChain. The screen stays idle, so
+// FillScreenCache takes the packets of Uplink.PollChainCopy, if the screen NeedsChain. The screen stays idle, so
 // its tiles start from the cache.
 func (m *Mirror) FillScreenCache(packets [][]byte) {
 	u := &m.uplink
@@ -48,14 +38,12 @@ func (m *Mirror) FillScreenCache(packets [][]byte) {
 			u.streams[1][layer].Clock = previous.Clock
 		}
 	}
-	audience := screen.audience
-	screen.audience = silentAudience{audience}
 	for _, packet := range packets {
 		m.HandlePacket(packet)
 	}
 	idleTime := now.Add(-UnansweredScreenWait - 1)
-	screen.audience, screen.FrameTime, screen.PacketTime, screen.HasOldChain = audience, idleTime, idleTime, true
+	screen.FrameTime, screen.PacketTime, screen.HasOldChain = idleTime, idleTime, true
 	screen.copiedTimestamp = screen.originTimestamp
 	screen.updateLayers(now)
-	audience.HandleLayerChange()
+	screen.audience.HandleLayerChange()
 }

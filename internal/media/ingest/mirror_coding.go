@@ -74,5 +74,5 @@ func (d *Demand) Code(c *coding.Coder) {
 	coding.CodeBounded(c, &d.KeyframeLayer, allocator.LayerCount-1)
 	coding.CodeBounded(c, &d.Urgency, keyframe.LongOutage)
 	coding.CodeBounded(c, &d.ScreenLimit, bwe.MaxEstimate)
-	c.CodeFlags(&d.NeedsVP8, &d.HasUncoveredTile)
+	c.CodeFlags(&d.NeedsVP8, &d.HasUncoveredTile, &d.NeedsChain)
 }

@@ -243,6 +243,7 @@ func (s *VideoStream) parsePayload(packet *rtppacket.Packet, sequence int64) ([]
 		s.codec, s.payloadType, s.assemblers = frames.NewCodec(kind, &engine.Pool), packet.PayloadType, s.assemblers[:1]
 	}
 	s.info = frames.PacketInfo{Info: frames.Info{Layer: s.layer}, DependencyDescriptor: packet.DependencyDescriptor}
+	s.info.IsCached = packet.HasExtension(profile.ExtensionCached) && s.track.IsScreen()
 	data, err := s.codec.ParsePacket(packet, &s.info)
 	for err == nil && len(data) > 0 && len(s.assemblers) <= s.info.Spatial {
 		s.assemblers = append(s.assemblers, assembly.NewAssembler(&engine.Pools))
@@ -290,9 +291,9 @@ func (s *VideoStream) releaseLayer(now eventloop.Time, assembler *assembly.Assem
 			s.holdTimer.SetNoLaterThan(deadline)
 			return
 		}
-		if candidate.Frame.IsKey && s.wasOvertakenBeforeTakeover(candidate) {
+		if isLiveKey := candidate.Frame.IsKey && !candidate.Frame.IsCached; isLiveKey && s.wasOvertakenBeforeTakeover(candidate) {
 			result.IsDecodable = false
-		} else if candidate.Frame.IsKey && now < s.getKeyframeHoldDeadline(candidate) {
+		} else if isLiveKey && now < s.getKeyframeHoldDeadline(candidate) {
 			s.holdTimer.SetNoLaterThan(s.getKeyframeHoldDeadline(candidate))
 			continue
 		}
@@ -311,7 +312,7 @@ func (s *VideoStream) releaseLayer(now eventloop.Time, assembler *assembly.Assem
 		if f.Temporal == 0 {
 			s.baseFrames.addFrame(f.CaptureTime, assembler.CommittedSequence)
 		}
-		if s.sender.activity != nil {
+		if s.sender.activity != nil && !f.IsCached {
 			s.sender.activity.addPicture(s, f.CaptureTime, isContiguous)
 		}
 		s.track.handleFrame(now, f)

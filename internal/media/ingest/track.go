@@ -34,6 +34,8 @@ type Audience interface {
 	OfferFrame(now eventloop.Time, f *frames.Frame)
 	// HandleChainStart precedes the offer of a keyframe of the lowest layer, and any allocation that it causes.
 	HandleChainStart()
+	// HandleCachedFrame reports that a frame of layer has entered the cache without an offer.
+	HandleCachedFrame(layer int)
 	// HandleReset reports that the track's frames and clocks are no longer valid.
 	HandleReset()
 	// HandleLayerChange reports that a layer has become available or has stopped.
@@ -70,9 +72,10 @@ type Track struct {
 	// RemoteDemand is that of the tiles in the room's other partitions. The relay sets it.
 	RemoteDemand Demand
 
-	// HasOldChain means that the cached chain is a copy, which a previous owner may have forwarded.
-	// copiedTimestamp is that of its last packet.
+	// HasOldChain means that the cached chain starts with a frame that IsCached, which a previous owner may have forwarded.
 	HasOldChain bool
+	// CachedFrameTime is the arrival of the latest frame that IsCached, or 0.
+	CachedFrameTime eventloop.Time
 	// originTimestamp is that of a mirrored screen's latest picture at its sender's node, or 0. copiedTimestamp was
 	// so for that copy. The stream's clock cannot tell, since sender reports advance it.
 	originTimestamp, copiedTimestamp uint32
@@ -84,6 +87,7 @@ type Track struct {
 	// unansweredCount is the requests since a screen's latest packet or new tile, of which the latest was at requestTime.
 	unansweredCount int
 	requestTime     eventloop.Time
+	chainExchange
 }
 
 // Initialize prepares a track without a sender.
@@ -125,7 +129,7 @@ func (t *Track) resetLayers() {
 	}
 	now := t.engine.Loop.Now()
 	t.Cache.RecycleFrames(now)
-	t.PacketTime, t.unansweredCount = now, 0
+	t.PacketTime, t.unansweredCount, t.chainCopy = now, 0, nil
 	t.audience.HandleReset()
 	t.updateLayers(now)
 }
@@ -177,6 +181,10 @@ func (t *Track) handleUndecodableFrame(_ eventloop.Time, f *frames.Frame) {
 func (t *Track) handleFrame(now eventloop.Time, f *frames.Frame) {
 	if !t.isPublished {
 		t.engine.Pool.PutFrame(f)
+		return
+	}
+	if f.IsCached {
+		t.handleCachedFrame(now, f)
 		return
 	}
 	layer := &t.Layers[f.Layer]

@@ -330,6 +330,7 @@ func (u *Uplink) HandleTick(now eventloop.Time) {
 		u.client.Shedding.IsCritical() && u.encodings.isCameraLayerActive(1) {
 		u.encodings.updateDemand(now)
 	}
+	u.pollChainRequest(now)
 	u.PollKeyframeRequest(now)
 }
 

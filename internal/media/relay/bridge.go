@@ -236,6 +236,8 @@ func (b *Bridge) HandleBatch(partitionIndex int, batch *Batch) {
 			m.kind = kindState
 		case m.entry.Packet != nil:
 			m.kind = kindPacket
+		case m.entry.Chain != nil:
+			m.kind = kindChain
 		}
 		if m.kind != kindPacket || m.entry.IsShared {
 			b.publishEntry(partitionIndex, &m)

@@ -1,22 +1,17 @@
 package relay
 
 import (
-	"encoding/binary"
 	"slices"
 
-	"github.com/curvato/steadycall/internal/media/allocator"
-	"github.com/curvato/steadycall/internal/media/ingest"
 	"github.com/curvato/steadycall/internal/media/relay/channel"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
 
-// An idle screen may answer no keyframe request. So its own section keeps the packets since each layer's keyframe, and
-// sends them directly to a section that asks.
+// An idle screen may answer no keyframe request. So its sender's partition offers a copy of its cache while any tile needs
+// one, which the bridge sends directly to each section that asks.
 const (
-	// maxChainBytes bounds one layer's packets. The sender's node requests a keyframe long before that.
-	maxChainBytes = 5 << 20
-	// maxChainLength bounds those of all layers.
+	// maxChainLength bounds the packets of a copy.
 	maxChainLength = 1 << 15
 	// chainTickBytes paces a transfer at 10 Mbps.
 	chainTickBytes = 64 << 10
@@ -24,46 +19,11 @@ const (
 	chainRequestInterval = channel.MaxAge
 )
 
-// packetChain holds a screen's packets, in the order of their arrival.
+// packetChain is the latest Entry.Chain of a screen, unless a packet has followed it.
 type packetChain struct {
-	packets []chainPacket
-	// layerBytes is 0 for a layer whose keyframe is not in packets.
-	layerBytes [allocator.LayerCount]int
-	// serial and packetTime are those of the screen's latest packet.
-	serial     int64
-	packetTime eventloop.Time
-}
-
-type chainPacket struct {
-	data  []byte
-	layer uint8
-}
-
-func (p chainPacket) getTimestamp() uint32 { return binary.BigEndian.Uint32(p.data[4:]) }
-
-// addPacket takes a packet of the screen, which its uplink has parsed.
-func (c *packetChain) addPacket(now eventloop.Time, m *message) {
-	added := chainPacket{slices.Clone(m.entry.Packet), m.entry.Label.Layer}
-	c.packets, c.serial, c.packetTime = append(c.packets, added), m.serial, now
-	size := &c.layerBytes[added.layer]
-	if *size > 0 {
-		*size += len(added.data)
-	}
-	if *size > maxChainBytes || len(c.packets) > maxChainLength {
-		*size = 0
-	}
-	if *size > 0 && !m.entry.Label.IsKeyframeStart {
-		return
-	}
-	// A keyframe's first packet may follow its others.
-	c.packets = slices.DeleteFunc(c.packets, func(p chainPacket) bool {
-		return p.layer == added.layer && int32(p.getTimestamp()-added.getTimestamp()) < 0
-	})
-	if m.entry.Label.IsKeyframeStart {
-		*size = len(added.data)
-	} else if len(c.packets) > maxChainLength {
-		*c = packetChain{}
-	}
+	packets [][]byte
+	// serial is the origin's highest when packets first arrived, or that of a later packet of the screen.
+	serial int64
 }
 
 // chainTransfer is a copy of a chain on its way to one peer.
@@ -74,20 +34,14 @@ type chainTransfer struct {
 	packets [][]byte
 }
 
-// handleChainRequest waits until a screen that answers keyframe requests has done so, since a replay can go back in time.
+// handleChainRequest ignores a request that precedes the copy.
 func (b *Bridge) handleChainRequest(p *peer, memberID protocol.MemberID) {
 	s := b.own.sources[memberID]
 	isSent := func(t *chainTransfer) bool { return t.peer == p && t.next.entry.MemberID == memberID }
-	if s == nil || s.chain.layerBytes[0] == 0 || b.config.Loop.Now().Sub(s.chain.packetTime) < ingest.UnansweredScreenWait ||
-		slices.ContainsFunc(b.transfers, isSent) {
+	if s == nil || len(s.chain.packets) == 0 || slices.ContainsFunc(b.transfers, isSent) {
 		return
 	}
-	t := &chainTransfer{peer: p}
-	for _, packet := range s.chain.packets {
-		if s.chain.layerBytes[packet.layer] > 0 {
-			t.packets = append(t.packets, packet.data)
-		}
-	}
+	t := &chainTransfer{peer: p, packets: s.chain.packets}
 	t.next = message{
 		kind: kindChain, originIndex: b.own.index, owner: b.own.owner, serial: s.chain.serial,
 		entry: Entry{MemberID: memberID}, chainLength: len(t.packets),

@@ -42,7 +42,7 @@ type message struct {
 	kind        messageKind
 	originIndex int
 	// serial numbers the messages of the origin's owner, from 1. For kindSubscribe it is the highest that
-	// the subscriber has, or 0. For kindChain it is that of the chain's last packet.
+	// the subscriber has, or 0. For kindChain it is packetChain.serial.
 	owner  ownerID
 	serial int64
 

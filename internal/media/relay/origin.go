@@ -75,14 +75,12 @@ func getPictureIndex(label *ingest.PacketLabel) int {
 	return cameraPicture
 }
 
-func (s *source) recordVideo(now eventloop.Time, m *message, isOwn bool) {
+func (s *source) recordVideo(now eventloop.Time, m *message) {
 	index := getPictureIndex(&m.entry.Label)
 	// A wrong clock must not block a later subscriber.
 	s.captureTimes[index] = max(s.captureTimes[index], min(m.entry.Label.CaptureTime, now))
-	if index == screenPicture && isOwn {
-		s.chain.addPacket(now, m)
-	} else if index == screenPicture {
-		s.chain.serial = max(s.chain.serial, m.serial)
+	if index == screenPicture {
+		s.chain = packetChain{serial: max(s.chain.serial, m.serial)}
 	}
 }
 
@@ -106,8 +104,12 @@ func (b *Bridge) publishEntry(partitionIndex int, m *message) {
 	if m.kind == kindState {
 		b.own.openSource(b.config.Loop.Now(), m.entry.MemberID).partitionIndex = partitionIndex
 	}
-	if s := b.own.sources[m.entry.MemberID]; s != nil && s.partitionIndex == partitionIndex {
+	switch s := b.own.sources[m.entry.MemberID]; {
+	case s == nil || s.partitionIndex != partitionIndex:
+	case m.kind != kindChain:
 		b.publishMessage(m)
+	case s.chain.packets == nil:
+		s.chain = packetChain{packets: m.entry.Chain, serial: b.own.serials.GetHighest()}
 	}
 }
 
@@ -176,7 +178,7 @@ func (b *Bridge) distributeMessage(o *origin, m *message) {
 			return
 		}
 		if m.entry.Label.IsVideo {
-			s.recordVideo(now, m, o == b.own)
+			s.recordVideo(now, m)
 		}
 	default:
 		if s == nil || m.serial < s.state.serial {

@@ -103,6 +103,7 @@ func (h *Header) parseExtension(id int, value []byte) {
 		h.AbsoluteSendTime = ReadUint24(value)
 	case id == profile.ExtensionDependencyDescriptor && size > 0:
 		h.DependencyDescriptor = value
+	case id == profile.ExtensionCached && size == 1:
 	case id == profile.ExtensionMID:
 		isValid = parseDecimal(value, &h.MID)
 	case id == profile.ExtensionRID:
@@ -169,6 +170,8 @@ func (h *Header) appendExtensionValue(buffer []byte, id int) []byte {
 		return AppendUint24(buffer, h.AbsoluteSendTime)
 	case profile.ExtensionDependencyDescriptor:
 		return append(buffer, h.DependencyDescriptor...)
+	case profile.ExtensionCached:
+		return append(buffer, 0)
 	case profile.ExtensionMID:
 		return appendDecimal(buffer, h.MID)
 	case profile.ExtensionRID:

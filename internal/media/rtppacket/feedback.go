@@ -84,3 +84,13 @@ func AppendREMB(buffer []byte, senderSSRC uint32, bitrate bwe.Bitrate, mediaSSRC
 	}
 	return FinishRTCP(buffer, start)
 }
+
+const chainRequestName = "SCCH"
+
+// AppendChainRequest appends an APP packet that asks a sender to repeat its idle screen's frames since their keyframe.
+func AppendChainRequest(buffer []byte, senderSSRC uint32) []byte {
+	return FinishRTCP(append(BeginApplication(buffer, senderSSRC), chainRequestName...), len(buffer))
+}
+
+// IsChainRequest reports whether a packet of KindApplication is from AppendChainRequest.
+func (r *RTCP) IsChainRequest() bool { return string(r.Body) == chainRequestName }

@@ -38,6 +38,9 @@ func (f *frameSplitter) moveFragment(packet *storedPacket) {
 // retransmission and its FEC packets within maxPacketSize.
 func (s *Sender) getPayloadCapacity(extraHeaderSize int) int {
 	capacity := maxPacketSize - maxHeaderSize - extraHeaderSize - rtppacket.RTXHeaderSize
+	if s.chainRepeater.isPacketizing {
+		return capacity - cachedExtensionSize
+	}
 	if s.config.HasULPFEC {
 		capacity -= red.PrimaryHeaderSize + fec.MaxHeaderSize + maxHeaderSize - rtppacket.FixedHeaderSize
 	}
@@ -48,8 +51,9 @@ func (s *Sender) getPayloadCapacity(extraHeaderSize int) int {
 func (s *Sender) beginVideoPacket(stream *stream, frame *VideoFrame) *storedPacket {
 	packet := s.pushPacket(stream, s.getTimestamp(stream, frame.CaptureTime))
 	packet.payloadType, packet.isKeyframe = stream.source.Codec.GetPayloadType(), frame.IsKeyframe
+	packet.isCached = s.chainRepeater.isPacketizing
 	// Like libwebrtc, the sender does not combine FEC with NACK for H.264.
-	if s.config.HasULPFEC && stream.source.Codec != codec.H264 {
+	if s.config.HasULPFEC && !packet.isCached && stream.source.Codec != codec.H264 {
 		packet.head = red.AppendPrefix(packet.head, packet.payloadType)
 		packet.payloadType, packet.isProtected = profile.PayloadTypeVideoRED, frame.TemporalLayer == 0
 	}
