@@ -17,7 +17,6 @@ const minCompressedBytes = 4 << 10
 // Each is compressed alone, so that no client's text shares a context with another's secrets.
 func newFrame(envelope *wire.Envelope) frame {
 	switch {
-	case envelope == nil:
 	case envelope.Delivery != nil && len(envelope.Delivery.Payload) >= minCompressedBytes:
 		delivery := *envelope.Delivery
 		delivery.Payload = nil
@@ -48,11 +47,11 @@ func (f *frame) decompress() error {
 	switch {
 	case err != nil:
 		return fmt.Errorf("decompress a frame of %d bytes: %w", len(f.Compressed), err)
-	case f.Envelope != nil && f.Envelope.Delivery != nil:
+	case f.Envelope.Delivery != nil:
 		f.Envelope.Delivery.Payload = text
-	case f.Envelope != nil && f.Envelope.SnapshotPart != nil:
+	case f.Envelope.SnapshotPart != nil:
 		f.Envelope.SnapshotPart.Text = text
-	case f.Envelope != nil && hasAnswer(f.Envelope):
+	case hasAnswer(f.Envelope):
 		f.Envelope.Request.Message.Answer.SDP = string(text)
 	default:
 		return errors.New("a compressed frame has no delivery, snapshot or answer")

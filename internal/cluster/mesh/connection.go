@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"encoding/gob"
 	"errors"
 	"fmt"
 	"net"
@@ -33,25 +32,14 @@ const (
 	bufferBytes    = 16 << 10
 )
 
-// frame is the unit on the wire. The dialler's first frame has only Address.
-type frame struct {
-	Address  string
-	Envelope *wire.Envelope
-	// Compressed, if set, replaces the envelope's Delivery.Payload or Answer.SDP.
-	Compressed []byte
-	// IsProbe marks the only frame in each direction of IsAddressServed's connection.
-	IsProbe bool
-}
-
 // connection is one TLS connection and its send queue, which accepts envelopes before the dial completes.
 type connection struct {
 	mesh   *Mesh
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 
-	writer  *bufio.Writer
-	encoder *gob.Encoder
-	decoder *gob.Decoder
+	encoder frameEncoder
+	decoder frameDecoder
 
 	// The reading goroutine owns received, the envelopes that are decoded and not yet posted, and the size of their last read.
 	socket        *tls.Conn
@@ -62,7 +50,7 @@ type connection struct {
 
 	// replyConnection carries this process's messages to the peer. It is nil until the loop has adopted the connection.
 	replyConnection atomic.Pointer[connection]
-	// isRunning means that the handshake is over. writeMutex guards writer and encoder from then on.
+	// isRunning means that the handshake is over. writeMutex guards encoder from then on.
 	isRunning  atomic.Bool
 	writeMutex sync.Mutex
 
@@ -81,9 +69,8 @@ func newConnection(mesh *Mesh) *connection {
 func (c *connection) attach(socket *tcp.Conn, startTLS func(net.Conn, *tls.Config) *tls.Conn) {
 	socket.EnableBacklog(maxBacklogBytes)
 	c.socket = startTLS(socket, c.mesh.config.TLS)
-	c.writer = bufio.NewWriterSize(c.socket, bufferBytes)
-	c.encoder = gob.NewEncoder(c.writer)
-	c.decoder = gob.NewDecoder(bufio.NewReaderSize(c, bufferBytes))
+	c.encoder = newFrameEncoder(bufio.NewWriterSize(c.socket, bufferBytes))
+	c.decoder = newFrameDecoder(bufio.NewReaderSize(c, bufferBytes))
 	context.AfterFunc(c.ctx, func() { _ = socket.Close() })
 }
 
@@ -103,7 +90,7 @@ func (c *connection) dial(address string) error {
 	if err := c.checkVersion(address); err != nil {
 		return err
 	}
-	return c.encoder.Encode(frame{Address: c.mesh.config.Address})
+	return c.encoder.values.Encode(greeting{Address: c.mesh.config.Address})
 }
 
 // accept completes the handshake and returns the dialler's advertised address.
@@ -111,16 +98,17 @@ func (c *connection) accept(socket net.Conn) (string, error) {
 	c.attach(socket.(*tcp.Conn), tls.Server)
 	timeout := time.AfterFunc(idleTimeout, func() { c.cancel(errIdle) })
 	defer timeout.Stop()
-	first, err := c.readFrame()
+	var first greeting
+	err := c.decoder.values.Decode(&first)
 	if err == nil && first.IsProbe {
 		err = c.answerProbe(first)
 	}
-	// A probe needs no version. A dialler that has noticed the mismatch sends no valid frame.
+	// A probe needs no version. A dialler that has noticed the mismatch sends no valid greeting.
 	if state := c.socket.ConnectionState(); !first.IsProbe && state.HandshakeComplete && (err == nil || state.NegotiatedProtocol != "") {
 		err = cmp.Or(c.checkVersion(cmp.Or(first.Address, socket.RemoteAddr().String())), err)
 	}
 	if err == nil && first.Address == "" {
-		err = errors.New("first frame has no address")
+		err = errors.New("the greeting has no address")
 	}
 	if err != nil {
 		c.cancel(err)
@@ -163,11 +151,11 @@ func (c *connection) writeQueue(further ...*wire.Envelope) error {
 	c.queue = nil
 	c.mutex.Unlock()
 	for _, envelope := range append(envelopes, further...) {
-		if err := c.encoder.Encode(newFrame(envelope)); err != nil {
+		if err := c.encoder.encodeFrame(newFrame(envelope)); err != nil {
 			return err
 		}
 	}
-	return c.writer.Flush()
+	return c.encoder.writer.Flush()
 }
 
 // run exchanges frames until the connection ends, and returns the cause. It calls handle on the loop.
@@ -179,7 +167,7 @@ func (c *connection) run(handle func(*wire.Envelope)) error {
 		received, err := c.readFrame()
 		if err != nil {
 			c.cancel(err)
-		} else if received.Envelope != nil {
+		} else {
 			c.received = append(c.received, received.Envelope)
 			c.answerHeartbeat(received.Envelope.Heartbeat)
 		}
@@ -240,9 +228,10 @@ func (c *connection) postReceived() error {
 }
 
 func (c *connection) readFrame() (frame, error) {
-	var received frame
-	if err := c.decoder.Decode(&received); err != nil {
+	received, err := c.decoder.decodeFrame()
+	if err != nil {
 		return received, err
 	}
-	return received, received.decompress()
+	err = received.decompress()
+	return received, err
 }

@@ -44,26 +44,26 @@ func (m *Mesh) WatchOwnAddress(tlsConfig *tls.Config, handleDuplicate func()) {
 	}
 }
 
-// probeAddress returns the zero value if no Mesh answers. The Address of each frame is its sender's processID.
-func probeAddress(address string, tlsConfig *tls.Config) (reply frame) {
+// probeAddress returns the zero value if no Mesh answers. The Address of each greeting is its sender's processID.
+func probeAddress(address string, tlsConfig *tls.Config) (reply greeting) {
 	deadline := time.Now().Add(connectTimeout)
 	socket, err := tls.DialWithDialer(&net.Dialer{Deadline: deadline}, "tcp", address, tlsConfig)
 	if err != nil {
-		return frame{}
+		return greeting{}
 	}
 	defer socket.Close()
-	if socket.SetDeadline(deadline) != nil || gob.NewEncoder(socket).Encode(frame{IsProbe: true, Address: processID}) != nil ||
+	if socket.SetDeadline(deadline) != nil || gob.NewEncoder(socket).Encode(greeting{IsProbe: true, Address: processID}) != nil ||
 		gob.NewDecoder(socket).Decode(&reply) != nil {
-		return frame{}
+		return greeting{}
 	}
 	return reply
 }
 
 // answerProbe replies to probeAddress, and returns the error that ends the connection.
-func (c *connection) answerProbe(probe frame) error {
+func (c *connection) answerProbe(probe greeting) error {
 	cause := errProbed
 	if probe.Address == processID {
 		cause = errOwnProbe
 	}
-	return errors.Join(cause, c.encoder.Encode(frame{IsProbe: true, Address: processID}), c.writer.Flush())
+	return errors.Join(cause, c.encoder.values.Encode(greeting{IsProbe: true, Address: processID}), c.encoder.writer.Flush())
 }

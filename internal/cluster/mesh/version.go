@@ -22,7 +22,7 @@ var (
 	errVersionMismatch = fmt.Errorf("the peer does not use mesh version %d; run one release on all nodes and gateways", wire.MeshVersion)
 )
 
-// peerUsesAnotherMeshVersion is not a valid frame. Version 1 negotiates no protocol, and logs this type's name in its decoding error.
+// peerUsesAnotherMeshVersion is not a valid greeting. Version 1 negotiates no protocol, and logs this type's name in its decoding error.
 type peerUsesAnotherMeshVersion struct{ Address int }
 
 func addVersionProtocols(config *tls.Config) *tls.Config {

@@ -7,7 +7,15 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/curvato/steadycall/internal/cluster/wire"
 )
+
+// earlierFrame is the unit on the wire of versions 1 and 2.
+type earlierFrame struct {
+	Address  string
+	Envelope *wire.Envelope
+}
 
 type logLines chan string
 
@@ -27,7 +35,7 @@ func runWithOtherVersions(t *testing.T, connect func(*testing.T, *testNode, *tls
 			socket := connect(t, node, tlsConfig)
 			defer socket.Close()
 			requireNoError(t, socket.SetDeadline(time.Now().Add(30*time.Second)))
-			if err := gob.NewDecoder(socket).Decode(&frame{}); err == nil || !strings.Contains(err.Error(), "AnotherMeshVersion") {
+			if err := gob.NewDecoder(socket).Decode(&earlierFrame{}); err == nil || !strings.Contains(err.Error(), "AnotherMeshVersion") {
 				t.Fatalf("the peer's error is %v, expected one that names the mesh version", err)
 			}
 			if line := <-lines; !strings.Contains(line, "level=ERROR") || !strings.Contains(line, "mesh version") {
@@ -46,7 +54,7 @@ func TestDiallerOfAnotherVersionIsRefused(t *testing.T) {
 	runWithOtherVersions(t, func(t *testing.T, node *testNode, tlsConfig *tls.Config) *tls.Conn {
 		socket, err := tls.Dial("tcp", node.address, tlsConfig)
 		requireNoError(t, err)
-		requireNoError(t, gob.NewEncoder(socket).Encode(frame{Address: "other:1", Envelope: newNumberedEnvelope(1)}))
+		requireNoError(t, gob.NewEncoder(socket).Encode(earlierFrame{Address: "other:1", Envelope: newNumberedEnvelope(1)}))
 		return socket
 	})
 }

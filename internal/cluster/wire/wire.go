@@ -7,10 +7,10 @@ import (
 )
 
 // MeshVersion changes when two releases cannot serve one cluster. A process refuses a peer with another value.
-// A new field needs no new version, since gob ignores unknown ones.
+// A new field needs no new version, since a receiver ignores unknown ones.
 const MeshVersion = 3
 
-// Envelope holds one message. It is gob-encoded between processes and passed by
+// Envelope holds one message. Its fields are gob-encoded between processes and passed by
 // pointer in the simulator, so it is immutable once sent.
 type Envelope struct {
 	Heartbeat      *Heartbeat

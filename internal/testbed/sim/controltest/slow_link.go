@@ -9,7 +9,7 @@ import (
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
-// slowLink is the queue of a path with a limited rate. Like package mesh, it encodes envelopes with gob.
+// slowLink is the queue of a path with a limited rate. It measures envelopes with gob, which package mesh uses for their fields.
 type slowLink struct {
 	buffer  bytes.Buffer
 	encoder *gob.Encoder
