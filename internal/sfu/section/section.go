@@ -78,6 +78,7 @@ func New(service *Service, key mediaplane.RoomKey, logger *slog.Logger, room Ros
 			Loop: service.Loop, Random: service.Random, Logger: logger, Room: key,
 			Candidates: service.Candidates, Fingerprint: service.Fingerprint, SendCommand: service.Workers.SendCommand,
 			RunAfterReplication: standbys.RunAfterReplication, QueueRestart: service.Restarts.Enqueue,
+			IsClaimed: func() bool { return room.GetWriter() != nil },
 		},
 	}
 }

@@ -48,6 +48,8 @@ type Config struct {
 	RunAfterReplication func(callback func())
 	// QueueRestart asks for a call of Session.RestartIfNeeded, at the pace that the node allows.
 	QueueRestart func(*Session)
+	// IsClaimed reports whether the store names this node as the owner.
+	IsClaimed func() bool
 	// Takeover is zero unless this node has taken the room over.
 	Takeover Takeover
 }

@@ -54,6 +54,7 @@ func newMember(epoch profile.Epoch) *testMember {
 			}
 		},
 		RunAfterReplication: func(func()) {},
+		IsClaimed:           func() bool { return true },
 		QueueRestart:        func(*session.Session) { m.restartCount++ },
 	}, m, &m.state)
 	return m

@@ -165,8 +165,9 @@ func (s *Session) HandleAnswer(answer *protocol.Answer) {
 func (s *Session) awaitMove() { s.moveTimer.SetAfter(moveTimeout) }
 
 // handleMoveTimeout gives up the session only if the client has answered an offer of this node. Its own link may be out otherwise.
+// A node without its claim may be cut off, and only a new session ID would tell the true owner that the client has moved there.
 func (s *Session) handleMoveTimeout() {
-	if !s.isInherited {
+	if !s.isInherited || !s.config.IsClaimed() {
 		s.member.HandleMoveTimeout()
 		return
 	}
