@@ -96,3 +96,34 @@ func TestArrivalTimeExcludesWaitInSocketBuffer(t *testing.T) {
 		t.Errorf("expected one residence time of at least %v, actual %+v", wait, actual)
 	}
 }
+
+func TestPrefetcherGetsEachDatagramShortlyBeforeTheHandler(t *testing.T) {
+	const datagramCount = 2*receiveBatchSize + 3
+	runner, client, done := newTestRunner(t), listenStandard(t, loopback), make(chan struct{})
+	var announced []byte
+	socket, err := runner.Listen(Config{Address: loopback}, func(_ netip.AddrPort, packet []byte) {
+		if index := int(packet[0]); index >= len(announced) || announced[index] != packet[0] || len(announced) > index+prefetchGroupSize {
+			t.Errorf("datagram %d: expected it among the last %d announced, actual %v", index, prefetchGroupSize, announced)
+		}
+		if packet[0] == datagramCount-1 {
+			close(done)
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	socket.SetPrefetcher(func(group []Datagram) {
+		for _, datagram := range group {
+			announced = append(announced, datagram.Data...)
+		}
+	})
+	for index := range byte(datagramCount) {
+		_, _ = client.WriteToUDPAddrPort([]byte{index}, socket.GetAddress())
+	}
+	startRunner(t, runner)
+	select {
+	case <-done:
+	case <-time.After(testTimeout):
+		t.Fatalf("expected %d datagrams within %v", datagramCount, testTimeout)
+	}
+}

@@ -18,6 +18,9 @@ const (
 	// receiveBatchSize is the messages per recvmmsg call. Larger batches save
 	// little and push the buffers out of the cache.
 	receiveBatchSize = 32
+	// prefetchGroupSize is the messages whose cache misses overlap. The sends that a larger group causes
+	// would evict the prefetched state of its last messages (journal/forwarding-layout.md).
+	prefetchGroupSize = 8
 	// receiveBufferSize holds the largest coalesced message. The excess puts the
 	// buffers' first bytes in different cache sets; the rest is rarely touched.
 	receiveBufferSize = 1<<16 + 21*64
@@ -114,10 +117,10 @@ func (r *receiver) receiveBatch(socket *Socket) (hasMore bool) {
 	for i := range count {
 		r.messages[i] = Datagram{r.sources[i].decode(), r.buffers[i][:r.headers[i].size]}
 	}
-	if socket.prefetch != nil {
-		socket.prefetch(r.messages[:count])
-	}
 	for i := range count {
+		if socket.prefetch != nil && i%prefetchGroupSize == 0 {
+			socket.prefetch(r.messages[i:min(i+prefetchGroupSize, count)])
+		}
 		source, data := r.messages[i].Source, r.messages[i].Data
 		wallNanos, segmentSize := r.controls[i].parse(int(r.headers[i].Controllen))
 		segmentSize = cmp.Or(segmentSize, len(data))

@@ -153,7 +153,7 @@ func convertFromSockaddr(address unix.Sockaddr) netip.AddrPort {
 	}
 }
 
-// SetPrefetcher shows each batch to prefetch, read-only, before the handler gets
+// SetPrefetcher shows each group of datagrams to prefetch, read-only, before the handler gets
 // it. On a system without batches, prefetch is never called.
 func (s *Socket) SetPrefetcher(prefetch func(batch []Datagram)) { s.prefetch = prefetch }
 
