@@ -12,12 +12,12 @@ import (
 // Some pointers in this file are compared with nil only to replace the compiler's nil check, which would read the object.
 
 const (
-	// prefetchGroupSize is the receivers whose cache misses overlap. The state of a much larger group would not fit the cache.
-	prefetchGroupSize = 16
+	// prefetchGroupSize is the receivers whose cache misses overlap. The sends to a larger group would evict the state of its last ones.
+	prefetchGroupSize = 6
 	// burstPacketCount is the packets that a receiver is typically sent at once.
 	burstPacketCount = 8
 	// reportedPacketCount is the packets that one feedback packet typically reports.
-	reportedPacketCount = 32
+	reportedPacketCount = 24
 )
 
 // These are the leading bytes of a tile that an offer, a send and an allocation touch.
@@ -81,7 +81,7 @@ func prefetchSends(receivers []*Receiver, speaker *ingest.Microphone) {
 		r.output.Prefetch(0, false)
 		d.PrefetchRecords(min(2+len(r.view.pending)+r.view.queuedBytes/frames.MaxPayloadSize, 2*burstPacketCount))
 		if !d.batch.isEnabled {
-			d.prefetchRepairs(0)
+			d.prefetchRepairs()
 		}
 		prefetch.Slice(r.view.pending)
 		if r.view.queuedBytes > 0 {
@@ -95,7 +95,7 @@ func prefetchSends(receivers []*Receiver, speaker *ingest.Microphone) {
 		r.output.Prefetch(1, false)
 		prefetchTiles(r.view.pending, tileSendSize)
 		if !r.downlink.batch.isEnabled {
-			r.downlink.prefetchRepairs(1)
+			r.audio.PrefetchSources()
 		}
 		if speaker != nil {
 			r.audio.PrefetchFrame(2, speaker)
@@ -104,9 +104,6 @@ func prefetchSends(receivers []*Receiver, speaker *ingest.Microphone) {
 	for stage := range tileQueueStageCount {
 		for _, r := range receivers {
 			r.output.Prefetch(2+stage, false)
-			if !r.downlink.batch.isEnabled {
-				r.downlink.prefetchRepairs(2 + stage)
-			}
 			for _, t := range r.view.pending {
 				if len(t.queue) > 0 && t.slot != nil {
 					t.prefetchQueue(stage)
@@ -116,62 +113,16 @@ func prefetchSends(receivers []*Receiver, speaker *ingest.Microphone) {
 	}
 }
 
-// prefetchRepairs runs one stage, of 0 to 4, for the retransmissions, parity and duplicates of an unbatched receiver.
-// Stage 0 follows prefetchSendState.
-func (d *downlink) prefetchRepairs(stage int) {
+// prefetchRepairs is stage 1 for the retransmissions, parity and duplicates of an unbatched receiver.
+func (d *downlink) prefetchRepairs() {
 	r := d.receiver
-	now := r.engine.Loop.Now()
-	isParityDue := d.parity.isDue(now)
-	switch stage {
-	case 0:
-		prefetch.Slice(d.repair.video)
-		prefetch.Slice(d.parity.sequences)
-		r.audio.PrefetchSlots()
-		if d.Probe.ID != 0 || d.IsLimited() && d.Fill.GetBacklog(now) == 0 {
-			prefetch.Ring(d.Packets[:], d.History.GetNextSequence()-redundancySpan/2, redundancySpan/2)
-			prefetch.Slice(r.view.slots)
-		}
-		return
-	case 1:
-		r.audio.PrefetchSources()
+	prefetch.Slice(d.repair.video)
+	prefetch.Slice(d.parity.sequences)
+	r.audio.PrefetchSlots()
+	if d.Probe.ID != 0 || d.IsLimited() && d.Fill.GetBacklog(r.engine.Loop.Now()) == 0 {
+		prefetch.Ring(d.Packets[:], d.History.GetNextSequence()-redundancySpan/2, redundancySpan/2)
+		prefetch.Slice(r.view.slots)
 	}
-	for _, request := range d.repair.video[:min(len(d.repair.video), burstPacketCount)] {
-		if request.dueTime <= now {
-			d.prefetchSentPacket(stage-1, request.sequence)
-		}
-	}
-	if isParityDue {
-		for _, sequence := range d.parity.sequences {
-			d.prefetchSentPacket(stage-1, sequence)
-		}
-	}
-}
-
-// prefetchSentPacket runs one stage, of 0 to 3, that follows the pointers from the record of a video packet to its payload.
-func (d *downlink) prefetchSentPacket(stage int, sequence uint16) {
-	record, slots := &d.Packets[sequence%transmit.HistorySize], d.receiver.view.slots
-	if stage == 0 {
-		prefetch.Object(record)
-		prefetch.Slice(slots)
-		return
-	}
-	if record.Kind != transmit.KindVideo || record.IsDelivered {
-		return
-	}
-	switch slot, pool := slots[record.Slot], &d.receiver.engine.ingest.Pool; stage {
-	case 1:
-		slot.prefetchState()
-		pool.PrefetchFrame(record.Frame)
-	case 2:
-		prefetch.Prefix(slot.tile, tileOfferSize)
-		if f := pool.FindFrame(record.Frame); f != nil {
-			prefetch.Slice(f.GetPayload(record.Cut, int(record.PacketIndex)))
-		}
-	}
-}
-
-func (s *videoSlot) prefetchState() {
-	prefetch.Prefix(s, unsafe.Sizeof(*s)-unsafe.Sizeof(s.TransportSequences))
 }
 
 const tileQueueStageCount = 3
@@ -182,8 +133,8 @@ func (t *tile) prefetchQueue(stage int) {
 	case 0:
 		prefetch.Object(&t.queue[0])
 		prefetch.Prefix(t.track, unsafe.Offsetof(t.track.Track)+unsafe.Offsetof(t.track.Cache))
-		slot.prefetchState()
-		prefetch.Prefix(t.parent, tileSendSize)
+		prefetch.Prefix(slot, unsafe.Sizeof(*slot)-unsafe.Sizeof(slot.TransportSequences))
+		prefetch.Prefix(t.parent, unsafe.Offsetof(t.progress))
 		prefetch.Prefix(t.fallback, unsafe.Offsetof(t.paused))
 	case 1:
 		t.queue[0].Frame.PrefetchFields()
@@ -227,9 +178,10 @@ func (r *Receiver) PrefetchFeedback(stage int) {
 		d.Estimator.PrefetchModel(0, 0)
 	case 1:
 		start := d.History.GetFlightStart()
-		d.Estimator.PrefetchModel(1, int(min(d.History.GetNextSequence()-start, reportedPacketCount)))
+		count := min(d.History.GetNextSequence()-start, reportedPacketCount)
+		d.Estimator.PrefetchModel(1, int(count))
 		d.History.PrefetchInFlight()
-		prefetch.Ring(d.Packets[:], start, d.History.GetNextSequence()-start)
+		prefetch.Ring(d.Packets[:], start, count)
 		r.audio.PrefetchSlots()
 		prefetch.Slice(r.view.slots)
 	case 2:
@@ -244,7 +196,7 @@ func (r *Receiver) PrefetchFeedback(stage int) {
 	}
 }
 
-// PrefetchAllocation runs one stage, of 0 to 3, for an imminent allocation.
+// PrefetchAllocation runs one stage, of 0 to 2, for an imminent allocation.
 func (r *Receiver) PrefetchAllocation(stage int) {
 	switch v := &r.view; stage {
 	case 0:
@@ -258,27 +210,11 @@ func (r *Receiver) PrefetchAllocation(stage int) {
 		r.audio.PrefetchSources()
 	case 2:
 		for _, t := range v.tiles {
-			t.prefetchAllocation()
+			if source := t.track; source != nil {
+				source.PrefetchHeader()
+				source.PrefetchLayers()
+			}
 			prefetch.Prefix(t.fallback, tileAllocationSize)
 		}
-	case 3:
-		for _, t := range v.tiles {
-			if sender := t.track.Sender; sender != nil {
-				sender.PrefetchSummary()
-			}
-			if t.fallback != nil {
-				t.fallback.prefetchAllocation()
-			}
-		}
-	}
-}
-
-func (t *tile) prefetchAllocation() {
-	if source := t.track; source != nil {
-		source.PrefetchHeader()
-		source.PrefetchLayers()
-	}
-	if slot := t.slot; slot != nil {
-		prefetch.Object(&slot.Index)
 	}
 }

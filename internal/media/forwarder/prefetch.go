@@ -12,6 +12,8 @@ type ExpectedPacket struct {
 	IsRTCP      bool
 	SSRC        uint32
 	HasMarker   bool
+	// IsLoneReport means that an RTCP packet is a sender or receiver report, and has no room for feedback.
+	IsLoneReport bool
 
 	// stream is set by PrefetchPackets for video.
 	stream *ingest.VideoStream
@@ -19,22 +21,16 @@ type ExpectedPacket struct {
 
 // PrefetchPackets loads the state that the packets will touch into the CPU's cache.
 // Each loop is one stage; see package prefetch.
-func (e *Engine) PrefetchPackets(packets []ExpectedPacket) {
-	if len(packets) == 0 {
-		return
-	}
-	prefetch.Object(e)
-	prefetch.Object(e.egress)
+func PrefetchPackets(packets []ExpectedPacket) {
 	for index := range packets {
 		packets[index].prefetchParticipant()
 	}
-	// About every second packet starts a frame.
-	frameCount := (len(packets) + 1) / 2
-	e.ingest.Pool.PrefetchUnused(0, frameCount)
 	for index := range packets {
-		if p := packets[index].Participant; packets[index].IsRTCP {
+		switch p := packets[index].Participant; {
+		case packets[index].IsLoneReport:
+		case packets[index].IsRTCP:
 			p.receiver.PrefetchFeedback(1)
-		} else {
+		default:
 			p.uplink.PrefetchRings(p.engine.worker.Loop.Now())
 			p.room.prefetchForPacket()
 		}
@@ -42,7 +38,6 @@ func (e *Engine) PrefetchPackets(packets []ExpectedPacket) {
 	for index := range packets {
 		packets[index].prefetchStream()
 	}
-	e.ingest.Pool.PrefetchUnused(1, frameCount)
 	for stage := range ingest.VideoStreamStageCount {
 		for index := range packets {
 			if packet := &packets[index]; packet.stream != nil {
@@ -66,19 +61,24 @@ func (e *ExpectedPacket) prefetchParticipant() {
 		return
 	}
 	prefetch.Fields(p, &p.beacon)
-	if e.IsRTCP {
+	switch {
+	case e.IsLoneReport:
+		p.receiver.PrefetchState()
+	case e.IsRTCP:
 		p.receiver.PrefetchFeedback(0)
-		return
+	default:
+		prefetch.Object(p.getClient())
+		p.uplink.PrefetchState()
+		p.receiver.GetLink().Estimator.PrefetchOutputs()
 	}
-	prefetch.Object(p.getClient())
-	p.uplink.PrefetchState()
-	p.receiver.GetLink().Estimator.PrefetchOutputs()
 }
 
 func (e *ExpectedPacket) prefetchStream() {
-	if p := e.Participant; e.IsRTCP {
+	switch p := e.Participant; {
+	case e.IsLoneReport:
+	case e.IsRTCP:
 		p.receiver.PrefetchFeedback(2)
-	} else {
+	default:
 		var isAudio bool
 		if e.stream, isAudio = p.uplink.PrefetchStream(p.engine.worker.Loop.Now(), e.SSRC); isAudio {
 			prefetch.Fields(&p.room.speakers, &p.room.partitions)

@@ -15,11 +15,7 @@ func (f *Frame) GetToken() Token { return Token{f.poolIndex, f.generation} }
 
 // FindFrame returns nil if the frame has expired.
 func (p *Pool) FindFrame(token Token) *Frame {
-	return Handle{p.getFrameAt(token.poolIndex), token.generation}.GetFrame()
-}
-
-func (p *Pool) getFrameAt(poolIndex uint32) *Frame {
-	return &p.slabs[poolIndex/slabSize][poolIndex%slabSize]
+	return Handle{&p.slabs[token.poolIndex/slabSize][token.poolIndex%slabSize], token.generation}.GetFrame()
 }
 
 // Pool recycles frames, and their buffers by power-of-two size.
@@ -35,7 +31,6 @@ type Pool struct {
 const (
 	// slabSize frames are one object to the garbage collector, whose work delays packets. With fewer, Pool.slabs is a cache miss.
 	slabSize       = 512
-	minSizeClass   = 9
 	sizeClassCount = 21
 	// A size class keeps minPooledBytes, and one buffer for every pooledDivisor in use. That
 	// absorbs the variation of steady traffic, and returns the memory of a keyframe storm.
@@ -75,7 +70,7 @@ func (p *Pool) GrowBuffer(buffer []byte, size int) []byte {
 	if size <= cap(buffer) {
 		return buffer
 	}
-	class := bits.Len(uint(max(size, 1<<minSizeClass) - 1))
+	class := bits.Len(uint(max(size, 512) - 1))
 	p.usedCounts[class]++
 	var grown []byte
 	if last := len(p.buffers[class]) - 1; last >= 0 {

@@ -21,12 +21,6 @@ func (s *VideoStream) PrefetchAssembly(stage int, endsFrame bool) {
 			s.track.audience.PrefetchOffer(0, s.layer)
 			prefetch.Spare(s.track.Cache.Recent, 1)
 		}
-		if endsFrame && s.layer == 0 {
-			s.track.PrefetchLayers()
-			prefetch.Spare(s.track.Cache.Frames, 1)
-			prefetch.Slice(s.sender.encodings.encodings.Camera)
-			s.sender.prefetchClocks()
-		}
 		return
 	}
 	pending := s.assemblers[len(s.assemblers)-1].Pending
@@ -51,15 +45,6 @@ func (s *VideoStream) PrefetchAssembly(stage int, endsFrame bool) {
 	}
 }
 
-// prefetchClocks loads the clocks of the camera's upper layers.
-func (u *Uplink) prefetchClocks() {
-	for _, stream := range u.streams[0][1:] {
-		if stream != nil {
-			prefetch.Object(&stream.Clock.HasReport)
-		}
-	}
-}
-
 // expiringFrameCount is the frames of two camera layers in one tick, and the one that ends the scan.
 const expiringFrameCount = 4
 
@@ -77,13 +62,6 @@ func (t *Track) PrefetchLayers() {
 	for index := 1; index < len(t.Layers); index++ {
 		prefetch.Fields(&t.Layers[index], &t.Layers[index].position)
 	}
-}
-
-// PrefetchSummary loads what a receiver's allocation reads of a sender.
-func (u *Uplink) PrefetchSummary() {
-	prefetch.Fields(u, &u.clock)
-	prefetch.Object(&u.steering.steadiness)
-	u.steering.estimator.PrefetchLossRate()
 }
 
 // PrefetchState is stage 0 of a packet.

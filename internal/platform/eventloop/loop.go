@@ -1,10 +1,6 @@
 package eventloop
 
-import (
-	"time"
-
-	"github.com/curvato/steadycall/internal/platform/prefetch"
-)
+import "time"
 
 // Loop holds the current time and the timers of the state machines that share
 // one thread. It is not safe for concurrent use. Timers with equal deadlines
@@ -70,19 +66,7 @@ func (l *Loop) GetDeadline() Time {
 // drivers use it: a late timer observes how late it is.
 func (l *Loop) RunDue(now Time) {
 	l.SetNow(now)
-	l.prefetchDue(0)
 	l.RunUntil(l.now)
-}
-
-// prefetchDue loads the due timers of the subtree at index, and their children, which the removals move.
-func (l *Loop) prefetchDue(index int) {
-	if index >= len(l.heap) {
-		return
-	}
-	if prefetch.Object(l.heap[index].timer); l.heap[index].deadline <= l.now {
-		l.prefetchDue(2*index + 1)
-		l.prefetchDue(2*index + 2)
-	}
 }
 
 // RunUntil fires every timer that is due by end, each at its own deadline, and

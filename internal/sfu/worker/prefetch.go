@@ -24,6 +24,8 @@ type lookahead struct {
 // Both are optional and only save CPU time.
 func (w *Worker) ExpectPacket(source ice.Endpoint, packet []byte) {
 	const headerSize, markerFlag = 12, 0x80
+	// maxLoneReportSize is that of an encrypted receiver report with one block.
+	const maxLoneReportSize, receiverReportType = 52, 201
 	kind := secure.ClassifyPacket(packet)
 	if kind != secure.PacketRTP && kind != secure.PacketRTCP || len(packet) < headerSize {
 		return
@@ -31,10 +33,12 @@ func (w *Worker) ExpectPacket(source ice.Endpoint, packet []byte) {
 	expected := forwarder.ExpectedPacket{SSRC: binary.BigEndian.Uint32(packet[8:]), HasMarker: packet[1]&markerFlag != 0}
 	if kind == secure.PacketRTCP {
 		expected = forwarder.ExpectedPacket{SSRC: binary.BigEndian.Uint32(packet[4:]), IsRTCP: true}
+		expected.IsLoneReport = len(packet) <= maxLoneReportSize && packet[1] <= receiverReportType
 	}
 	l, entry := &w.lookahead, w.endpoints.getCacheEntry(source)
 	if last := len(l.entries) - 1; last >= 0 && l.entries[last] == entry && l.packets[last].SSRC == expected.SSRC && l.packets[last].IsRTCP == expected.IsRTCP {
 		l.packets[last].HasMarker = l.packets[last].HasMarker || expected.HasMarker
+		l.packets[last].IsLoneReport = l.packets[last].IsLoneReport && expected.IsLoneReport
 		return
 	}
 	prefetch.Object(entry)
@@ -64,7 +68,7 @@ func (w *Worker) PrefetchExpected() {
 			s.agent.PrefetchMedia(stage)
 		}
 	}
-	w.engine.PrefetchPackets(l.packets[:count])
+	forwarder.PrefetchPackets(l.packets[:count])
 	clear(l.sessions)
 	clear(l.packets)
 	l.entries, l.sessions, l.packets = l.entries[:0], l.sessions[:0], l.packets[:0]
