@@ -78,6 +78,21 @@ func TestCustomLayersFitTheUplink(t *testing.T) {
 
 func TestLargeLayerOnASwingingUplinkRarelyStalls(t *testing.T) {
 	expectedfailure.Mark(t, "a collapse under a layer of several Mbps fills the link's queue before the sender can react")
+	if stalled := measureLargeLayerStall(t); stalled > time.Minute/200 {
+		t.Errorf("expected a stall of at most 0.5%% of %v, actual %v", time.Minute, stalled)
+	}
+}
+
+// A collapse fills the link's queue of 300 ms, and a request for a keyframe takes a further round trip.
+func TestLargeLayerResumesWithAKeyframeAfterEachCollapse(t *testing.T) {
+	const collapseCount, maxGap = 6, 700 * time.Millisecond
+	if stalled := measureLargeLayerStall(t); stalled > collapseCount*maxGap {
+		t.Errorf("expected a stall of at most %v for each of %d collapses, actual %v in all", maxGap, collapseCount, stalled)
+	}
+}
+
+// measureLargeLayerStall returns the stall in a minute of one layer of 4 Mbps, whose uplink alternates between 5 Mbps and 300 kbps.
+func measureLargeLayerStall(t *testing.T) (stalled time.Duration) {
 	const duration = time.Minute
 	up := newLink(5*bwe.Mbps, 0)
 	for index := range 14 {
@@ -86,7 +101,6 @@ func TestLargeLayerOnASwingingUplinkRarelyStalls(t *testing.T) {
 	}
 	_, receiver := startCustomLayerCall(t, protocol.SourceCamera, []uplink.Layer{{Width: 1920, Height: 1080, MaxBitrate: 4 * bwe.Mbps}}, up)
 	pictures := receiver.collectPictures(duration)
-	var stalled time.Duration
 	previous := pictures[0].CaptureTime
 	for _, picture := range pictures {
 		if gap := picture.CaptureTime.Sub(previous); gap > 0 && picture.receiveTime.Sub(picture.CaptureTime) <= 400*time.Millisecond {
@@ -95,9 +109,7 @@ func TestLargeLayerOnASwingingUplinkRarelyStalls(t *testing.T) {
 			}
 		}
 	}
-	if stalled > duration/200 {
-		t.Errorf("expected a stall of at most 0.5%% of %v, actual %v", duration, stalled)
-	}
+	return stalled
 }
 
 func TestTopOfSmallLayersReturnsAfterACollapse(t *testing.T) {

@@ -91,6 +91,8 @@ type VideoStream struct {
 	hasNewPacket bool
 	// info is scratch space for handleMedia.
 	info frames.PacketInfo
+	// overflowTime is when pollOverflow last abandoned the repair of the stream.
+	overflowTime eventloop.Time
 }
 
 func newVideoStream(sender *Uplink, source *Track, layer int, ssrc uint32) *VideoStream {
@@ -176,6 +178,7 @@ func (s *VideoStream) handleMedia(now eventloop.Time, packet *rtppacket.Packet) 
 	switch outcome {
 	case nack.AfterGap:
 		s.sender.hasNewLoss = true
+		s.pollOverflow(now)
 	case nack.Repaired:
 		s.sender.client.SizeLimits.Uplink.RecordRandomLoss(now)
 	default:
