@@ -8,7 +8,6 @@ import (
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/sdk/uplink"
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -76,7 +75,6 @@ func TestBrowserSendsNoFECWithItsUpperScreenLayerAfterATileIsEnlarged(t *testing
 }
 
 func TestCameraWithoutRoomForFECRarelyStallsOnALossyUplink(t *testing.T) {
-	expectedfailure.Mark(t, "the budget leaves no room for FEC beside the top layer, and each frame waits for the retransmissions of the previous ones")
 	const duration = 30 * time.Second
 	call, up := newTestCall(t), newLink(3900*bwe.Kbps, 0.04)
 	// With the 30 ms of goodLink, the sender's round trip is 160 ms.
