@@ -47,3 +47,11 @@ func (s *VideoStream) exceedsRepairTime(layers []layer) bool {
 	packetSize := min(cost.GetBytes(top.frameInterval), maxVideoPacketSize)
 	return cost > estimate && estimate.GetDuration(packetSize*s.missing.GetMissingCount()) > maxRepairTime
 }
+
+// discardSupersededRequests takes a packet of a keyframe. On a congested uplink, the repair of earlier frames would
+// delay that of the keyframe, which makes them useless.
+func (s *VideoStream) discardSupersededRequests(sequence int64) {
+	if s.info.IsFirst && s.info.Spatial == 0 && s.sender.steering.isDraining() {
+		s.missing.DiscardBelow(sequence)
+	}
+}

@@ -199,6 +199,9 @@ func (s *VideoStream) handleMedia(now eventloop.Time, packet *rtppacket.Packet) 
 		} else if sequence > assembler.CommittedSequence {
 			timestamp := s.Clock.HandlePacket(s.sender.GetSendTime(now), packet.Timestamp)
 			s.track.handlePacket(now, s, &s.info)
+			if s.info.IsKey {
+				s.discardSupersededRequests(sequence)
+			}
 			canRelease = assembler.AddPacket(now, sequence, timestamp, &s.info, data) || canRelease
 			if s.track.IsScreen() && s.track.isPublished {
 				s.track.handleScreenPacket(now, &s.info, assembler.IsGrowingOldest(sequence))
