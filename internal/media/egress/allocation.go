@@ -65,6 +65,7 @@ func (v *view) allocateLayers() {
 	state.tiles, state.upgradeDemand = state.tiles[:0], 0
 	var demand bwe.Bitrate
 	for _, t := range state.order {
+		t.lateness.PollExpiry(now)
 		state.tiles = append(state.tiles, allocator.Tile{
 			Costs: &t.track.Costs, MaxLayer: t.getMaxLayer(), Target: t.target,
 			CanUpgrade: now >= max(t.backoff.GetNextTime(), link.Estimator.GetDrainTime(), link.upgradeTime),

@@ -329,6 +329,10 @@ func (d *downlink) sendRepair(now eventloop.Time, index int) {
 	if !request.isDuplicate {
 		d.receiver.engine.Counters.Retransmissions++
 		record.DuplicateCount = 0
+		// With FEC, the receiver has probably recovered the packet already.
+		if !d.NeedsProtection() {
+			d.getTile(record).recordLateness(now, f)
+		}
 	}
 	d.planDuplicate(now, request.sequence)
 }

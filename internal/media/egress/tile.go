@@ -87,6 +87,7 @@ type tile struct {
 
 	height   int
 	backoff  backoff.Upgrade
+	lateness backoff.Lateness
 	stopTime eventloop.Time
 	// pauseTime is when the target last changed between paused and playing.
 	pauseTime eventloop.Time
@@ -341,6 +342,7 @@ func (t *tile) offerFrame(now eventloop.Time, f *frames.Frame) {
 	case f.Temporal > 0 && !t.track.IsScreen() && t.receiver.downlink.getQueueTime(now)*time.Duration(f.Temporal) > 2*shedTime:
 		return
 	}
+	t.recordLateness(now, f)
 	t.enqueueFrame(now, f)
 	t.receiver.downlink.handleQueuedFrame(now, t, f)
 }
@@ -471,9 +473,9 @@ func (t *tile) canAffordReplay() bool {
 	return !t.receiver.GetShedding().SavesPackets || len(t.track.Cache.Frames) <= sheddingChainLength
 }
 
-// getMaxLayer returns the highest layer that the tile can use and the loop can afford.
+// getMaxLayer returns the highest layer that the tile can use on time and the loop can afford.
 func (t *tile) getMaxLayer() int {
-	return min(t.track.FindLayer(t.height), allocator.LayerCount-1-t.receiver.GetShedding().DroppedLayerCount)
+	return min(t.track.FindLayer(t.height), allocator.LayerCount-1-max(t.receiver.GetShedding().DroppedLayerCount, t.lateness.ExcludedCount))
 }
 
 // getMaxTemporal returns the highest temporal layer that the loop can afford. A screen's base layer alone would stall.

@@ -35,13 +35,18 @@ type protector struct {
 	encoder     fec.Encoder
 }
 
+// NeedsProtection reports whether the link is lossy, and too long for repeated retransmissions.
+func (l *Link) NeedsProtection() bool {
+	return l.IsLossy() && l.Estimator.GetMinRTT() >= minProtectedRTT
+}
+
 // PlanProtection chooses the FEC of a frame whose first packet is next. Only
 // base-layer frames on a long, lossy link get any. H.264 gets none, since its
 // receiver would wait for a lost FEC packet.
 func (l *Link) PlanProtection(now eventloop.Time, stream *VideoStream, f *frames.Frame, cut frames.Cut) {
 	protector, packetCount := &stream.protector, f.GetPacketCount(cut)
 	protector.repairCount = 0
-	if f.Temporal > 0 || !l.IsLossy() || l.Estimator.GetMinRTT() < minProtectedRTT || l.Pacer.GetBacklog(now) > maxProtectionBacklog ||
+	if f.Temporal > 0 || !l.NeedsProtection() || l.Pacer.GetBacklog(now) > maxProtectionBacklog ||
 		!l.client.Config.Capabilities.HasULPFEC || f.Codec.NeedsEveryPacket() || packetCount < minProtectedPackets || packetCount > maxProtectedPackets {
 		return
 	}
