@@ -31,8 +31,12 @@ type flightRepeater struct {
 	timer                     *eventloop.Timer
 	// hasPrefetched means that the handshake has requested the keyframes of its tiles.
 	hasPrefetched bool
-	// keys are those of a completed handshake, until media starts.
+	// keys wait for the start of media.
 	keys *secure.Keys
+	// isComplete means that the client's Finished has arrived.
+	isComplete bool
+	// isBlocked means that packet waits for a selected path.
+	isBlocked bool
 }
 
 // earlyMedia is an SRTP or SRTCP packet that has overtaken the end of the handshake.
@@ -42,7 +46,7 @@ type earlyMedia struct {
 	packet []byte
 }
 
-// holdEarlyMedia reports whether it has kept packet. A passive client has the keys half a round trip before the node.
+// holdEarlyMedia reports whether it has kept packet. The client may have the keys before the node has the whole answer.
 func (s *session) holdEarlyMedia(source ice.Endpoint, kind secure.PacketKind, packet []byte) bool {
 	if s.handshake == nil || len(s.earlyMedia) == maxEarlyMediaPackets {
 		return false
@@ -100,7 +104,8 @@ func (s *session) startHandshakeIfReady() {
 			}
 			s.sendFlight()
 		},
-		HandleResult: s.handleHandshakeResult,
+		HandleEarlyKeys: s.handleKeys,
+		HandleResult:    s.handleHandshakeResult,
 	})
 	packets := s.earlyPackets
 	s.earlyPackets = nil
@@ -123,8 +128,29 @@ func (s *session) handleHandshakeResult(keys secure.Keys, err error) {
 		s.fail(err)
 		return
 	}
+	if s.flight.isComplete = true; s.cipher == nil {
+		s.handleKeys(keys)
+	} else {
+		s.confirmHandshake()
+	}
+}
+
+func (s *session) handleKeys(keys secure.Keys) {
 	s.flight.keys = &keys
 	s.startMediaIfReady()
+}
+
+// isInFalseStart reports whether the node sends media, although the client may lack the last flight or reject it.
+func (s *session) isInFalseStart() bool {
+	return s.handshake != nil && s.cipher != nil && s.description.Capabilities.IsDTLSPassive
+}
+
+// confirmHandshake records that the client has the keys, and so needs no further DTLS flight.
+func (s *session) confirmHandshake() {
+	if s.isInFalseStart() {
+		s.HandleReplicaChange()
+	}
+	s.closeHandshake()
 }
 
 // startMediaIfReady waits for the handshake's keys and for the whole answer.
@@ -135,8 +161,9 @@ func (s *session) startMediaIfReady() {
 	keys, held := *s.flight.keys, s.earlyMedia
 	s.flight.keys, s.earlyMedia = nil, nil
 	if s.description.Capabilities.IsDTLSPassive {
-		keys = keys.SwapRoles()
-		s.closeHandshake()
+		if keys = keys.SwapRoles(); s.flight.isComplete {
+			s.closeHandshake()
+		}
 	}
 	if s.startMedia(keys, nil, nil) {
 		for _, media := range held {
@@ -146,6 +173,7 @@ func (s *session) startMediaIfReady() {
 }
 
 func (s *session) sendFlight() {
+	s.flight.isBlocked = !s.path.HasSelected && s.flight.sentCount > 1
 	switch {
 	case s.path.HasSelected:
 		s.sendControl(s.path.Selected, s.flight.packet)

@@ -52,8 +52,7 @@ func (s *session) handleSRTP(source ice.Endpoint, kind secure.PacketKind, packet
 		}
 		return
 	}
-	// The client has the keys, so it needs no further DTLS flight.
-	s.closeHandshake()
+	s.confirmHandshake()
 	s.agent.HandleMedia(source)
 	s.checkInputGap()
 	switch {

@@ -122,6 +122,9 @@ func (h *handshake) HandlePacket(packet []byte) {
 		h.sentFlight = flight + 1
 		h.sendFlight()
 	}
+	if flight == flightServerHello && h.config.HandleEarlyKeys != nil {
+		h.config.HandleEarlyKeys(keys)
+	}
 	if flight >= flightClientFinished {
 		h.stopTimers()
 		h.config.HandleResult(keys, nil)

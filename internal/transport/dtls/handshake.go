@@ -33,10 +33,11 @@ const (
 var silentLoggers = &logging.DefaultLoggerFactory{DefaultLogLevel: logging.LogLevelDisabled}
 
 type handshake struct {
-	suite   *suite
-	config  secure.HandshakeConfig
-	inbound *packetio.Buffer
-	cancel  context.CancelFunc
+	suite    *suite
+	config   secure.HandshakeConfig
+	inbound  *packetio.Buffer
+	cancel   context.CancelFunc
+	exporter earlyExporter
 	// isClosed belongs to the event loop.
 	isClosed bool
 }
@@ -75,6 +76,9 @@ func (h *handshake) run(ctx context.Context) {
 		defer func() { context.AfterFunc(ctx, func() { _ = conn.Close() }) }()
 		keys, err = exchangeKeys(ctx, conn)
 	}
+	if err == nil {
+		err = h.exporter.verifyKeys(keys)
+	}
 	if err != nil {
 		err = fmt.Errorf("DTLS handshake: %w", err)
 	}
@@ -96,6 +100,9 @@ func (h *handshake) newConn() (*piondtls.Conn, error) {
 	}
 	// The server chooses the profile, and Chromium prefers AES-CM, which costs six times as much.
 	clientOptions := []piondtls.ClientOption{piondtls.WithSRTPProtectionProfiles(piondtls.SRTP_AEAD_AES_128_GCM)}
+	if h.config.HandleEarlyKeys != nil {
+		clientOptions = append(clientOptions, piondtls.WithKeyLogWriter(&h.exporter))
+	}
 	// ICE has already validated the address, so the cookie exchange is skipped.
 	serverOptions := []piondtls.ServerOption{
 		piondtls.WithClientAuth(piondtls.RequireAnyClientCert), piondtls.WithInsecureSkipVerifyHello(true),
@@ -132,7 +139,7 @@ func exchangeKeys(ctx context.Context, conn *piondtls.Conn) (secure.Keys, error)
 		return secure.Keys{}, err
 	}
 	state, _ := conn.ConnectionState() // An empty state fails the export.
-	material, err := state.ExportKeyingMaterial("EXTRACTOR-dtls_srtp", nil, materialSize)
+	material, err := state.ExportKeyingMaterial(exporterLabel, nil, materialSize)
 	return secure.Keys{Profile: uint16(profile), Material: material}, err
 }
 
@@ -144,12 +151,17 @@ type packetConn struct{ handshake *handshake }
 
 func (c packetConn) ReadFrom(buffer []byte) (int, net.Addr, error) {
 	size, _, err := c.handshake.inbound.Read(buffer, nil)
+	c.handshake.exporter.inspectDatagram(buffer[:size])
 	return size, placeholderAddress, err
 }
 
 func (c packetConn) WriteTo(packet []byte, _ net.Addr) (int, error) {
 	packet = bytes.Clone(packet)
-	c.handshake.postUnlessClosed(func() { c.handshake.config.Send(packet) })
+	h := c.handshake
+	h.postUnlessClosed(func() { h.config.Send(packet) })
+	if keys := h.exporter.takeKeys(); keys != nil {
+		h.postUnlessClosed(func() { h.config.HandleEarlyKeys(*keys) })
+	}
 	return len(packet), nil
 }
 

@@ -12,8 +12,8 @@ import (
 )
 
 type handshakeResult struct {
-	keys secure.Keys
-	err  error
+	keys, earlyKeys secure.Keys
+	err             error
 }
 
 func newCertificate(t testing.TB) *Certificate {
@@ -41,8 +41,9 @@ func runHandshake(certificates [2]*Certificate, expectedFingerprints [2]string, 
 					handshakes[1-role].HandlePacket(packet)
 				}
 			},
+			HandleEarlyKeys: func(keys secure.Keys) { results[role].earlyKeys = keys },
 			HandleResult: func(keys secure.Keys, err error) {
-				results[role] = handshakeResult{keys, err}
+				results[role].keys, results[role].err = keys, err
 				resultCount++
 			},
 		})
@@ -69,6 +70,9 @@ func TestHandshakeSurvivesLossOfAnyFlight(t *testing.T) {
 				!bytes.Equal(results[0].keys.Material, results[1].keys.Material) {
 				t.Errorf("lostIndex %d: expected equal AES-GCM keys, actual %+v", lostIndex, results)
 			}
+			if !bytes.Equal(results[secure.RoleClient].earlyKeys.Material, results[0].keys.Material) || results[secure.RoleServer].earlyKeys.Material != nil {
+				t.Errorf("lostIndex %d: expected the final keys as the early keys of the client only, actual %+v", lostIndex, results)
+			}
 			if elapsed := time.Since(start); elapsed > flightInterval {
 				t.Errorf("lostIndex %d: took %v in virtual time, expected at most %v", lostIndex, elapsed, flightInterval)
 			}
@@ -85,6 +89,9 @@ func TestHandshakeRejectsUnsignalledCertificate(t *testing.T) {
 			results := runHandshake([2]*Certificate{server, client}, fingerprints, -1)
 			if results[role].err == nil || !strings.Contains(results[role].err.Error(), "fingerprint") || results[1-role].err == nil {
 				t.Errorf("role %d: expected a fingerprint error, actual %+v", role, results)
+			}
+			if results[role].earlyKeys.Material != nil {
+				t.Errorf("role %d: expected no early keys for an unsignalled certificate", role)
 			}
 		})
 	}

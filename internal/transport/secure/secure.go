@@ -83,6 +83,9 @@ type HandshakeConfig struct {
 	RemoteFingerprint string
 	// Send transmits one datagram, which is valid only during the call.
 	Send func(packet []byte)
+	// HandleEarlyKeys, if it is set, may get the keys of RoleClient right after its last flight is first sent, one round trip
+	// before HandleResult (False Start, RFC 7918). The server is authenticated by then, but may not receive that flight.
+	HandleEarlyKeys func(keys Keys)
 	// HandleResult is called at most once.
 	HandleResult func(keys Keys, err error)
 }

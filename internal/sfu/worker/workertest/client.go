@@ -123,8 +123,12 @@ func (c *Client) handleSTUN(source netip.AddrPort, packet []byte) {
 		c.selected = source
 	}
 	if message.UseCandidate && c.handshake == nil {
+		role := secure.RoleClient
+		if c.Description.Capabilities.IsDTLSPassive {
+			role = secure.RoleServer
+		}
 		c.handshake = c.config.Suite.StartHandshake(secure.HandshakeConfig{
-			Role:              secure.RoleClient,
+			Role:              role,
 			RemoteFingerprint: c.config.NodeFingerprint,
 			Send:              func(packet []byte) { c.config.Send(c.selected, packet) },
 			HandleResult:      c.handleKeys,
@@ -136,6 +140,9 @@ func (c *Client) handleKeys(keys secure.Keys, err error) {
 	c.handshake.Close()
 	if err != nil {
 		return
+	}
+	if c.Description.Capabilities.IsDTLSPassive {
+		keys = keys.SwapRoles()
 	}
 	if c.cipher, err = c.config.Suite.NewCipher(secure.CipherConfig{Keys: keys, Role: secure.RoleClient}); err != nil {
 		panic(fmt.Sprintf("the handshake's keys are invalid: %v", err))
