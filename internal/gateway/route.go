@@ -73,6 +73,7 @@ type route struct {
 	locateTimer   *eventloop.Timer
 	// recoveryCount counts the Locates since the owner was last usable.
 	recoveryCount int
+	hasReadHint   bool
 }
 
 func (g *Gateway) openRoute(room string) *route {
@@ -227,10 +228,7 @@ func (r *route) handleLocation(address string, location *wire.Location) {
 		if r.owner.Epoch != 0 {
 			r.ownerChangeTime = r.gateway.loop.Now()
 		}
-		r.owner = owner
-		r.setLink(r.gateway.openLink(owner.Address))
-		r.locateTimer.Stop()
-		r.attachOrLocate()
+		r.followOwner(owner)
 	case r.link != nil && address == r.owner.Address && location.DeniedEpoch == r.owner.Epoch:
 		r.denialTime = r.gateway.loop.Now()
 		r.setLink(nil)
@@ -255,6 +253,13 @@ func (r *route) handleLocation(address string, location *wire.Location) {
 		r.reportIfSilent()
 		r.locateTimer.SetAfter(locateRetryInterval)
 	}
+}
+
+func (r *route) followOwner(owner roster.Grant) {
+	r.owner = owner
+	r.setLink(r.gateway.openLink(owner.Address))
+	r.locateTimer.Stop()
+	r.attachOrLocate()
 }
 
 func (r *route) handleRefusal(refusal *protocol.Error) {

@@ -32,6 +32,9 @@ type Transaction struct {
 	Else []Operation
 	// IsUrgent lets a write pass the process's other writes that wait for a store with a backlog.
 	IsUrgent bool
+	// IsLocalRead lets the nearest member answer without the leader, so the result may be outdated by any time.
+	// The transaction must consist of one Get of one key.
+	IsLocalRead bool
 }
 
 // Condition holds if Key was last written at Revision. Revision 0 means that Key is absent.

@@ -54,6 +54,8 @@ type storeCluster struct {
 	restartCount uint32
 	// electionTime is when the members that miss a leader elect one, or Never.
 	electionTime eventloop.Time
+	// recentRevisions is in the order of the commits, and covers maxMemberLag.
+	recentRevisions []datedRevision
 }
 
 type memberState struct {
@@ -213,6 +215,10 @@ func (c *storeClient) selectMember() *process {
 
 func (c *storeClient) Execute(transaction store.Transaction, done func(store.Result, error)) {
 	c.instance.process.traffic.transactions++
+	if transaction.IsLocalRead {
+		c.readLocally(transaction, done)
+		return
+	}
 	sim, member, endpoint := c.cluster.sim, c.selectMember(), c.endpoint
 	timeout := c.instance.loop.RunAfter(requestTimeout+2*c.cluster.getReadLatency(c.instance.process, member), func() {
 		if c.endpoint == endpoint {
@@ -231,6 +237,7 @@ func (c *storeClient) Execute(transaction store.Transaction, done func(store.Res
 			return
 		}
 		result := c.cluster.database.Apply(transaction)
+		c.cluster.recordRevision()
 		replyTime := c.cluster.drawHopTime(c.cluster.leader, member) + c.cluster.drawHopTime(member, c.instance.process)
 		sim.scheduler.RunAfter(replyTime+sim.drawDuration(minLatency, maxLatency), func() {
 			if !canReach(member, c.instance.process) {

@@ -52,6 +52,7 @@ type Client struct {
 	// maxConnectionNumber is that of the latest connection that writes may use, or 0 before the first interruption.
 	maxConnectionNumber atomic.Uint64
 	failures            failureRecorder
+	nearest             atomic.Pointer[nearestMember]
 }
 
 // Open returns a Client, which connects in the background.
@@ -99,6 +100,13 @@ func (c *Client) IsConnected() bool { return c.selector.isConnected() }
 
 // Execute implements store.Store.
 func (c *Client) Execute(transaction store.Transaction, done func(store.Result, error)) {
+	if transaction.IsLocalRead {
+		go func() {
+			result, err := c.readLocally(transaction.Then[0].Key)
+			c.config.Post(func() { done(result, err) })
+		}()
+		return
+	}
 	request, queue := encodeTransaction(transaction), c.writes.Load()
 	if isReadOnly(request) {
 		queue = c.reads
