@@ -60,7 +60,6 @@ func (c *Connection) handleJoin(join *protocol.Join) *protocol.Error {
 	c.state.Member.Region = g.getMemberRegion(claims.Region)
 	if refusal == nil {
 		c.enterRoute(claims.SizeHint)
-		c.route.readOwnerHint()
 		return nil
 	}
 	// An earlier attempt may have committed while the token was valid and its gateway had capacity, or the member may return.

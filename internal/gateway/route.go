@@ -73,7 +73,6 @@ type route struct {
 	locateTimer   *eventloop.Timer
 	// recoveryCount counts the Locates since the owner was last usable.
 	recoveryCount int
-	hasReadHint   bool
 }
 
 func (g *Gateway) openRoute(room string) *route {
@@ -228,7 +227,10 @@ func (r *route) handleLocation(address string, location *wire.Location) {
 		if r.owner.Epoch != 0 {
 			r.ownerChangeTime = r.gateway.loop.Now()
 		}
-		r.followOwner(owner)
+		r.owner = owner
+		r.setLink(r.gateway.openLink(owner.Address))
+		r.locateTimer.Stop()
+		r.attachOrLocate()
 	case r.link != nil && address == r.owner.Address && location.DeniedEpoch == r.owner.Epoch:
 		r.denialTime = r.gateway.loop.Now()
 		r.setLink(nil)
@@ -253,13 +255,6 @@ func (r *route) handleLocation(address string, location *wire.Location) {
 		r.reportIfSilent()
 		r.locateTimer.SetAfter(locateRetryInterval)
 	}
-}
-
-func (r *route) followOwner(owner roster.Grant) {
-	r.owner = owner
-	r.setLink(r.gateway.openLink(owner.Address))
-	r.locateTimer.Stop()
-	r.attachOrLocate()
 }
 
 func (r *route) handleRefusal(refusal *protocol.Error) {

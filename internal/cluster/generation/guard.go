@@ -91,6 +91,11 @@ func (g *Guard) GetOpenRecord() Record { return g.openRecord }
 // IsOpen reports whether the open generation accounts for everything that the process knows.
 func (g *Guard) IsOpen() bool { return g.tracker.IsOpen() }
 
+// IsVerifiedStore reports whether the generation is open, and the store with storeID has been read since every interruption.
+func (g *Guard) IsVerifiedStore(storeID uint64) bool {
+	return g.IsOpen() && !g.tracker.HasRestarted() && storeID == g.tracker.GetStoreID() && g.checkedCount == g.interruptionCount
+}
+
 // IsRecovering reports whether transactions fail with ErrPending because of a loss, or of a restart that may hide one.
 func (g *Guard) IsRecovering() bool { return g.tracker.IsRecovering() || g.tracker.IsUnverified() }
 

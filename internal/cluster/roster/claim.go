@@ -55,7 +55,10 @@ func writeClaim(loop *eventloop.Loop, target store.Store, header Header, owner G
 	}
 	// A roster is deleted together with its header, so a room without one has only the Removals that an older program has left.
 	if isNew {
-		transaction.If = append(transaction.If, header.newFloorCondition())
+		// header may be from a local read, so every floor is compared.
+		transaction.If = append(transaction.If, header.newFloorCondition(),
+			store.Condition{Key: schema.LossFloorKey, Revision: header.Floors.LostRevision},
+			store.Condition{Key: schema.BackupFloorKey, Revision: header.Floors.BackupRevision})
 		transaction.Then = append(transaction.Then, schema.NewPrefixOperation(store.Get, schema.GetRemovalPrefix(header.Room)))
 	} else {
 		transaction.Then = append(transaction.Then, roomLoader.newOperations()...)

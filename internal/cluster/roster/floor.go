@@ -59,8 +59,8 @@ type Floors struct {
 	// Deleted bounds the deleted rooms of the room's bucket, Lost the rooms from before the
 	// latest loss of the store, and Backup those from before the latest restore of a backup.
 	Deleted, Lost, Backup Floor
-	// DeletedRevision is that of the key of Deleted, or 0 if it is absent.
-	DeletedRevision int64
+	// These are the revisions of their keys, or 0 for one that is absent.
+	DeletedRevision, LostRevision, BackupRevision int64
 	// Losses is stored with Deleted.
 	Losses []BucketLoss
 }
@@ -194,9 +194,9 @@ func (h Header) newFloorCondition() store.Condition {
 
 func parseFloors(deletedEntries, lostEntries, backupEntries []store.Entry) (Floors, error) {
 	deleted, revision, deletedErr := parseFloor[bucketFloor](deletedEntries)
-	lost, _, lostErr := parseFloor[Floor](lostEntries)
-	backup, _, backupErr := parseFloor[Floor](backupEntries)
-	return Floors{deleted.Floor, lost, backup, revision, deleted.Losses}, errors.Join(deletedErr, lostErr, backupErr)
+	lost, lostRevision, lostErr := parseFloor[Floor](lostEntries)
+	backup, backupRevision, backupErr := parseFloor[Floor](backupEntries)
+	return Floors{deleted.Floor, lost, backup, revision, lostRevision, backupRevision, deleted.Losses}, errors.Join(deletedErr, lostErr, backupErr)
 }
 
 func parseFloor[T Floor | bucketFloor](entries []store.Entry) (floor T, revision int64, err error) {

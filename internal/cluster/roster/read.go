@@ -80,20 +80,6 @@ func ReadHeader(source store.Store, room string, done func(Header, error)) {
 	ReadHeaders(source, []string{room}, func(headers []Header, err error) { done(headers[0], err) })
 }
 
-// ReadOwnerHint calls done with a present or former owner of room, or with zero. See store.Transaction.IsLocalRead.
-func ReadOwnerHint(source store.Store, room string, done func(owner Grant)) {
-	source.Execute(store.Transaction{Then: []store.Operation{newHeaderGet(room)}, IsLocalRead: true}, func(result store.Result, err error) {
-		var header Header
-		if err == nil {
-			header, err = parseHeader(result.Entries[0])
-		}
-		if err != nil {
-			header.Owner = Grant{}
-		}
-		done(header.Owner)
-	})
-}
-
 // ReadHeaders is ReadHeader for up to MaxHeaderReadCount rooms at one instant. Even after an error, each has a Header.
 func ReadHeaders(source store.Store, rooms []string, done func([]Header, error)) {
 	gets := []store.Operation{{Kind: store.Get, Key: schema.LossFloorKey}, {Kind: store.Get, Key: schema.BackupFloorKey}}

@@ -33,7 +33,7 @@ type Transaction struct {
 	// IsUrgent lets a write pass the process's other writes that wait for a store with a backlog.
 	IsUrgent bool
 	// IsLocalRead lets the nearest member answer without the leader, so the result may be outdated by any time.
-	// The transaction must consist of one Get of one key.
+	// The transaction must consist of Gets without a Condition.
 	IsLocalRead bool
 }
 

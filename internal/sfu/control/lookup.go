@@ -38,6 +38,9 @@ func (n *Node) startLookups() {
 		Holder: roomHolder{n}, Address: n.self.Address, GetRetiredEpoch: n.archive.GetRetiredEpoch, IsInLostRegion: n.cluster.IsInLostRegion,
 		MustDeferRecovery: n.mustDeferRecovery,
 	})
+	if n.self.Region != "" {
+		n.lookups.LocalReader = n.store.GetLocalReader()
+	}
 	n.scanner = cleanup.Start(cleanup.Config{
 		Loop: n.loop, Logger: n.logger, Store: n.store, Network: n.config.Network, Registry: n.registry,
 		Address: n.self.Address, ListPeers: n.monitor.ListPeers, GetStoreTime: n.clock.GetLowerBound,

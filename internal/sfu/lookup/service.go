@@ -63,12 +63,14 @@ type Store interface {
 
 // Config is the environment of a Service.
 type Config struct {
-	Loop    *eventloop.Loop
-	Logger  *slog.Logger
-	Store   Store
-	Network wire.Network
-	Monitor *liveness.Monitor
-	Holder  Holder
+	Loop   *eventloop.Loop
+	Logger *slog.Logger
+	Store  Store
+	// LocalReader is nil unless the store's leader may be in another region. See store.Transaction.IsLocalRead.
+	LocalReader store.Store
+	Network     wire.Network
+	Monitor     *liveness.Monitor
+	Holder      Holder
 	// Address is that of this node.
 	Address string
 	// GetRetiredEpoch returns the highest epoch that this node has seen for the room with header.
@@ -106,6 +108,8 @@ func (s *Service) HandleLocate(address string, request *wire.Locate) {
 	case !isNew || l.finishIfHeld():
 	case request.IsAdmitted && s.MustDeferRecovery != nil && s.MustDeferRecovery(len(s.lookups)-1):
 		l.finish(wire.Location{})
+	case s.LocalReader != nil && isFirstForJoin(request):
+		l.readHeaderLocally()
 	default:
 		l.readHeader()
 	}

@@ -53,9 +53,11 @@ func (c *storeClient) readLocally(transaction store.Transaction, done func(store
 		sim.scheduler.RunAfter(c.cluster.drawHopTime(source, destination)+sim.drawDuration(minLatency, maxLatency), callback)
 	}
 	read := func() {
-		get := transaction.Then[0]
-		get.Revision = c.cluster.getMemberRevision(member)
-		result := c.cluster.database.Apply(store.Transaction{Then: []store.Operation{get}})
+		gets, revision := slices.Clone(transaction.Then), c.cluster.getMemberRevision(member)
+		for index := range gets {
+			gets[index].Revision = revision
+		}
+		result := c.cluster.database.Apply(store.Transaction{Then: gets})
 		runAfterHop(member, client, func() {
 			c.instance.handleMessage(sim.estimateStoreMessage(), func() {
 				if timeout.IsSet() && result.HasSucceeded {

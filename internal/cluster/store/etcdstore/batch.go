@@ -66,14 +66,18 @@ func NewBatchInterceptor(server pb.KVServer) grpc.UnaryServerInterceptor {
 	writes := &batcher{send: send, maxOperations: MemberMaxOperations, maxInFlight: 4}
 	// Each read request copies etcd's buffer of recent writes, and blocks further writes meanwhile.
 	reads := &batcher{send: send, maxOperations: MemberMaxOperations, maxInFlight: 2, isReadOnly: true}
+	// One linearizable read would make its whole batch wait for the leader.
+	localReads := &batcher{send: send, maxOperations: MemberMaxOperations, maxInFlight: 1, isReadOnly: true}
 	return func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 		transaction, isTransaction := request.(*pb.TxnRequest)
 		queue := writes
-		if isTransaction && isReadOnly(transaction) {
+		if isTransaction && isLocalRead(transaction) {
+			queue = localReads
+		} else if isTransaction && isReadOnly(transaction) {
 			queue = reads
 		}
 		// A range may be large, and would delay the rest of its batch.
-		if !isTransaction || queue == reads && hasRangeRead(transaction) {
+		if !isTransaction || queue != writes && hasRangeRead(transaction) {
 			return handle(ctx, request)
 		}
 		var response *pb.TxnResponse

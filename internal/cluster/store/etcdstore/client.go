@@ -47,8 +47,8 @@ type Client struct {
 	cancel   context.CancelFunc
 	running  sync.WaitGroup
 	// Reads have their own batches, which need no entry in the log.
-	reads  *batcher
-	writes atomic.Pointer[batcher]
+	reads, localReads *batcher
+	writes            atomic.Pointer[batcher]
 	// maxConnectionNumber is that of the latest connection that writes may use, or 0 before the first interruption.
 	maxConnectionNumber atomic.Uint64
 	failures            failureRecorder
@@ -71,6 +71,7 @@ func newClient(config Config, selector *selector) *Client {
 		return client.sendRequest(request, sendOptions{timeout: selector.getRequestTimeout(), maxConnectionNumber: anyConnection})
 	}
 	client.reads = &batcher{send: sendRead, maxOperations: store.MaxOperations, maxInFlight: 2, isReadOnly: true}
+	client.localReads = &batcher{send: client.sendLocalRead, maxOperations: store.MaxOperations, maxInFlight: 2, isReadOnly: true}
 	client.writes.Store(client.newWriteBatcher(anyConnection))
 	client.running.Go(func() { selector.run(client.ctx) })
 	return client
@@ -100,15 +101,10 @@ func (c *Client) IsConnected() bool { return c.selector.isConnected() }
 
 // Execute implements store.Store.
 func (c *Client) Execute(transaction store.Transaction, done func(store.Result, error)) {
-	if transaction.IsLocalRead {
-		go func() {
-			result, err := c.readLocally(transaction.Then[0].Key)
-			c.config.Post(func() { done(result, err) })
-		}()
-		return
-	}
 	request, queue := encodeTransaction(transaction), c.writes.Load()
-	if isReadOnly(request) {
+	if transaction.IsLocalRead {
+		queue = c.localReads
+	} else if isReadOnly(request) {
 		queue = c.reads
 	}
 	queue.enqueue(request, transaction.IsUrgent, func(response *pb.TxnResponse, err error) {
@@ -117,7 +113,7 @@ func (c *Client) Execute(transaction store.Transaction, done func(store.Result, 
 			result = decodeResult(response)
 		}
 		c.config.Post(func() {
-			if err != nil {
+			if err != nil && !transaction.IsLocalRead {
 				c.allowOpenConnections()
 			}
 			done(result, err)

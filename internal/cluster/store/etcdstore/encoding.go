@@ -9,6 +9,11 @@ import (
 
 func encodeTransaction(transaction store.Transaction) *pb.TxnRequest {
 	request := &pb.TxnRequest{Success: encodeOperations(transaction.Then), Failure: encodeOperations(transaction.Else)}
+	for _, operation := range request.Success {
+		if read := operation.GetRequestRange(); read != nil {
+			read.Serializable = transaction.IsLocalRead
+		}
+	}
 	for _, condition := range transaction.If {
 		compare := &pb.Compare{Key: []byte(condition.Key), Result: pb.Compare_EQUAL}
 		if condition.Value != "" {

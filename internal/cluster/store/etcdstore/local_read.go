@@ -11,8 +11,12 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/store"
 )
 
-// nearestLifetime is how long local reads go to one member, before all members race again.
-const nearestLifetime = 10 * time.Second
+const (
+	// nearestLifetime is how long local reads go to one member, before all members race again.
+	nearestLifetime = 10 * time.Second
+	// localReadTimeout bounds how long a member that hangs keeps the local reads.
+	localReadTimeout = 250 * time.Millisecond
+)
 
 // nearestMember is the winner of the latest race. It may differ from the selected member, which is often the leader.
 type nearestMember struct {
@@ -20,26 +24,30 @@ type nearestMember struct {
 	expiryTime time.Time
 }
 
-// readLocally reads key from the nearest member's own database. It sends no transaction, since a
-// member's batch of reads waits for the leader. Its failure says nothing about the selected member.
-func (c *Client) readLocally(key string) (store.Result, error) {
+func isLocalRead(request *pb.TxnRequest) bool {
+	return len(request.Success) > 0 &&
+		!hasOperation(request, func(operation *pb.RequestOp) bool { return !operation.GetRequestRange().GetSerializable() })
+}
+
+// sendLocalRead sends request to the nearest member. Its failure says nothing about the selected member.
+func (c *Client) sendLocalRead(request *pb.TxnRequest) (*pb.TxnResponse, error) {
 	members, nearest := c.selector.endpoints, c.nearest.Load()
 	isRace := nearest == nil || time.Now().After(nearest.expiryTime)
 	if !isRace {
 		members = []*endpoint{nearest.endpoint}
 	}
-	ctx, cancel := context.WithTimeout(c.ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(c.ctx, localReadTimeout)
 	defer cancel()
-	type rangeReply struct {
+	type memberReply struct {
 		member   *endpoint
-		response *pb.RangeResponse
+		response *pb.TxnResponse
 		err      error
 	}
-	replies := make(chan rangeReply, len(members))
+	replies := make(chan memberReply, len(members))
 	for _, member := range members {
 		go func() {
-			response, err := member.kv.Range(ctx, &pb.RangeRequest{Key: []byte(key), Serializable: true})
-			replies <- rangeReply{member, response, err}
+			response, err := member.kv.Txn(ctx, request)
+			replies <- memberReply{member, response, err}
 		}()
 	}
 	var err error
@@ -51,9 +59,8 @@ func (c *Client) readLocally(key string) (store.Result, error) {
 		if isRace {
 			c.nearest.Store(&nearestMember{reply.member, time.Now().Add(nearestLifetime)})
 		}
-		header, entries := reply.response.Header, decodeEntries(reply.response.Kvs...)
-		return store.Result{HasSucceeded: true, StoreID: header.ClusterId, Revision: header.Revision, Entries: [][]store.Entry{entries}}, nil
+		return reply.response, nil
 	}
 	c.nearest.Store(nil)
-	return store.Result{}, fmt.Errorf("%w: local read of key %q: %w", store.ErrUnknownOutcome, key, err)
+	return nil, fmt.Errorf("%w: local read: %w", store.ErrUnknownOutcome, err)
 }
