@@ -113,7 +113,7 @@ func startRoom(options Options) (*Room, error) {
 	socket.current, listenErr = socket.openPort()
 	random := csprng.New()
 	room.dialer = &wsdialer.Dialer{
-		URLs: urls, FirstIndex: random.IntN(len(urls)), Post: runner.Post, HTTPClient: options.HTTPClient, PrefersNearest: true,
+		URLs: urls, FirstIndex: random.IntN(len(urls)), Post: runner.Post, HTTPClient: options.HTTPClient, PrefersNearest: true, SendsEarlyJoin: true,
 		HandleError: func(err error) { room.retryCause = err },
 	}
 	room.core = sdk.New(sdk.Environment{

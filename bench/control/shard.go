@@ -101,7 +101,7 @@ func (s *shard) scheduleJoin(room string, seat int, offset time.Duration) *sdk.C
 	if err != nil {
 		panic(err)
 	}
-	dialer := &wsdialer.Dialer{URLs: s.urls, FirstIndex: s.random.IntN(len(s.urls)), Post: s.runner.Post}
+	dialer := &wsdialer.Dialer{URLs: s.urls, FirstIndex: s.random.IntN(len(s.urls)), Post: s.runner.Post, SendsEarlyJoin: true}
 	member := sdk.New(sdk.Environment{Loop: s.runner.Loop, Random: s.random, Dialer: dialer}, sdk.Config{
 		Token: token, IsSignallingOnly: true, Publishing: protocol.Publishing{Microphone: true},
 		HandleEvent: func(event sdk.Event) { s.handleEvent(event, seat, offset) },

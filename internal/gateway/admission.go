@@ -29,6 +29,12 @@ func (c *Connection) handleJoin(join *protocol.Join) *protocol.Error {
 	if err != nil {
 		return err
 	}
+	if join.IsEarly {
+		if g.mustAwaitRepetition(&claims) {
+			return nil
+		}
+		c.earlyRequestID = join.RequestID
+	}
 	refusal := period.CheckExpiry(now)
 	credentials := roster.Credentials{IsExpired: refusal != nil, Issuer: claims.Issuer}
 	if join.ReturnToken != "" {
@@ -118,6 +124,10 @@ func newRecord(join *protocol.Join, claims protocol.AccessClaims, period protoco
 func (c *Connection) handleReplacement(replacement *wire.Replacement) {
 	if c.gateway.loop.Now().Sub(c.openTime) > replacement.MemberAge {
 		c.refuse(protocol.NewUnavailableError("the same identity has joined since this connection opened; repeat the join to replace that member"))
+		return
+	}
+	if c.earlyRequestID != "" {
+		c.heldReplacement = replacement
 		return
 	}
 	c.route.link.send(&wire.Envelope{Replacement: replacement})

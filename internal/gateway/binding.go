@@ -30,7 +30,7 @@ func (c *Connection) sendAttach(b *binding) {
 	attach.Room, attach.AttachmentID, attach.LinkID, attach.Epoch = b.route.room, b.attachmentID, b.linkID, b.epoch
 	attach.SizeHint = b.route.sizeHint
 	attach.IsMediaSilent, attach.AcceptsBeacon, attach.AcceptsFallback = c.isMediaSilent, c.acceptsBeacon, c.acceptsFallback
-	attach.IsReattachment = c.hasSentJoined
+	attach.IsReattachment, attach.IsEarly = c.hasSentJoined, c.earlyRequestID != "" && !c.isAdmitted()
 	b.route.link.send(&wire.Envelope{Attach: &attach})
 }
 

@@ -15,7 +15,9 @@ class RecordingSocket {
   messages = [];
   onopen = () => {};
   onclose = () => {};
-  constructor() {
+  /** @param {string} _url */
+  constructor(_url, /** @type {string[]} */ subprotocols = []) {
+    this.subprotocols = subprotocols;
     RecordingSocket.instances.push(this);
   }
   /** @param {string} text */
@@ -70,10 +72,28 @@ test('a join that times out is followed by a leave', (context) => {
   assert.deepEqual(sockets[0].messageNames, ['join', 'leave']);
 });
 
-test('a join that was never sent needs no leave', (context) => {
+test('a socket that has not opened is sent no leave', (context) => {
   const { membership, sockets } = startJoin(context);
   membership.close();
   assert.deepEqual(sockets[0].messageNames, []);
+});
+
+test('only the first upgrade request carries the join, which its socket repeats', (context) => {
+  const { sockets } = startJoin(context);
+  sockets[0].finishHandshake();
+  const [selectable, encoded] = sockets[0].subprotocols;
+  const early = JSON.parse(Buffer.from(encoded.replace('steadycall.join.', ''), 'base64url').toString());
+  assert.deepEqual([selectable, early], ['steadycall', { join: { ...sockets[0].messages[0].join, early: true } }]);
+  sockets[0].onclose();
+  context.mock.timers.tick(100);
+  assert.deepEqual(sockets[1].subprotocols, []);
+});
+
+test('a join in an unanswered upgrade request is cancelled on one more connection', (context) => {
+  const { membership, sockets } = startJoin(context);
+  membership.close();
+  sockets[1].finishHandshake();
+  assert.deepEqual([sockets[1].subprotocols, sockets[1].messageNames], [[], ['leave']]);
 });
 
 test('a page that unloads cancels its join at once', (context) => {

@@ -18,7 +18,8 @@ for (const [userAgent, expectedPlainCount] of /** @type {const} */ ([
     };
     for (const [name, value] of Object.entries({ WebSocket, navigator: { userAgent } }))
       Object.defineProperty(globalThis, name, { value, configurable: true });
-    const signalling = new Signalling(GATEWAY_URLS, /** @type {any} */ ({ handleInterruption: () => {} }));
+    const handler = { createFirstMessage: () => ({}), handleInterruption: () => {} };
+    const signalling = new Signalling(GATEWAY_URLS, /** @type {any} */ (handler));
     signalling.open();
     while (sockets.length < 40) {
       sockets.at(-1)?.onclose?.();

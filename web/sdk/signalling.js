@@ -1,4 +1,5 @@
 /** @import { ClientMessage, Rejoin, ServerError, ServerMessage } from './protocol.js' */
+import { encodeEarlyJoin } from './early-join.js';
 import { SteadycallError } from './errors.js';
 import { FIRST_RIVAL_COUNT, GatewayRace, REDIAL_RIVAL_COUNT } from './gateway-race.js';
 import { SIGNALLING_PATH } from './protocol.js';
@@ -198,7 +199,8 @@ export class Signalling {
     const attempt = ++this.#attempt;
     const isFirefox = globalThis.navigator?.userAgent?.includes('Firefox/');
     const retryCount = Math.floor(this.#dialCount++ / this.#urls.length);
-    const socket = this.#createSocket(url, isFirefox ? getFirefoxRetryUrl(url, retryCount) : url);
+    const subprotocols = attempt === 1 ? encodeEarlyJoin(this.#handler.createFirstMessage(attempt)) : [];
+    const socket = this.#createSocket(url, isFirefox ? getFirefoxRetryUrl(url, retryCount) : url, subprotocols);
     if (!socket) return this.open();
     const connection = this.#addConnection(socket, url, attempt);
     // The gateway of an earlier connection that is still open, or was silent, may have failed together with its region.
@@ -287,10 +289,11 @@ export class Signalling {
    * Throws if no other URL remains.
    * @param {string} url
    * @param {string} encodedUrl The form of `url` to dial.
+   * @param {string[]} subprotocols
    */
-  #createSocket(url, encodedUrl = url) {
+  #createSocket(url, encodedUrl = url, subprotocols = []) {
     try {
-      return new WebSocket(encodedUrl);
+      return new WebSocket(encodedUrl, subprotocols);
     } catch (error) {
       const remainingUrls = this.#urls.filter((other) => other !== url);
       if (remainingUrls.length === 0)

@@ -50,8 +50,9 @@ type signallingHandler struct {
 func (h *signallingHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	openTime := eventloop.ReadClock()
 	stream := &frameStream{}
-	// Every origin may connect: the credential is the token in the first message, never a cookie.
+	// Every origin may connect: the credential is the token in the join, never a cookie.
 	webSocket, err := websocket.Accept(&upgradeWriter{writer, stream}, request, &websocket.AcceptOptions{
+		Subprotocols:    []string{protocol.Subprotocol},
 		OriginPatterns:  []string{"*"},
 		CompressionMode: websocket.CompressionNoContextTakeover,
 	})
@@ -86,7 +87,7 @@ func (h *signallingHandler) ServeHTTP(writer http.ResponseWriter, request *http.
 	}()
 	// One message at a time is on the loop, so a fast sender only fills its own TCP window.
 	unhandled := make(chan struct{}, 1)
-	client.readMessages(func(message []byte) {
+	postMessage := func(message []byte) {
 		select {
 		case unhandled <- struct{}{}:
 			h.post(func() {
@@ -95,7 +96,11 @@ func (h *signallingHandler) ServeHTTP(writer http.ResponseWriter, request *http.
 			})
 		case <-client.ctx.Done():
 		}
-	})
+	}
+	if earlyJoin := protocol.DecodeEarlyJoin(request.Header.Get("Sec-WebSocket-Protocol")); earlyJoin != nil {
+		postMessage(earlyJoin)
+	}
+	client.readMessages(postMessage)
 }
 
 // socket is a gateway.Socket. It has a writer only while its queue is not empty.

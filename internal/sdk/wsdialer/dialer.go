@@ -41,6 +41,8 @@ type Dialer struct {
 	// PrefersNearest lets an attempt take another gateway that answers sooner, and the later ones follow the
 	// order of those answers.
 	PrefersNearest bool
+	// SendsEarlyJoin delays each dial until its first Send, so that a first Join can travel inside the upgrade request.
+	SendsEarlyJoin bool
 	// Post runs a callback on the client's event loop.
 	Post func(callback func())
 	// HTTPClient is nil for http.DefaultClient.
@@ -99,9 +101,10 @@ func (d *Dialer) listURLs() []string {
 	return slices.Clone(d.urlOrder)
 }
 
-func (d *Dialer) dialURL(ctx context.Context, url string) dialResult {
+func (d *Dialer) dialURL(ctx context.Context, url string, subprotocols []string) dialResult {
 	options := &websocket.DialOptions{
-		HTTPClient: d.HTTPClient, CompressionMode: websocket.CompressionNoContextTakeover, CompressionThreshold: minCompressedBytes,
+		Subprotocols: subprotocols,
+		HTTPClient:   d.HTTPClient, CompressionMode: websocket.CompressionNoContextTakeover, CompressionThreshold: minCompressedBytes,
 	}
 	socket, _, err := websocket.Dial(ctx, url, options) //nolint:bodyclose // Dial closes the body.
 	return dialResult{url, socket, err}
@@ -112,10 +115,10 @@ func (d *Dialer) Dial(attempt uint32, handler sdk.ConnectionHandler) sdk.Connect
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &connection{cancel: cancel, leaveWritten: make(chan struct{})}
 	c.closeLeaveWritten, d.latest = sync.OnceFunc(func() { close(c.leaveWritten) }), c
-	go func() {
+	run := func(subprotocols []string) {
 		defer cancel()
 		defer c.closeLeaveWritten()
-		err := c.receiveMessages(ctx, d, attempt, handler)
+		err := c.receiveMessages(ctx, d, d.dialAttempt(ctx, attempt, subprotocols), handler)
 		if c.isClosed.Load() {
 			return
 		}
@@ -126,7 +129,12 @@ func (d *Dialer) Dial(attempt uint32, handler sdk.ConnectionHandler) sdk.Connect
 			}
 			handler.HandleClose()
 		})
-	}()
+	}
+	if d.SendsEarlyJoin {
+		c.runDial = run
+	} else {
+		go run(nil)
+	}
 	return c
 }
 
@@ -147,6 +155,8 @@ type connection struct {
 	isClosed          atomic.Bool
 	leaveWritten      chan struct{}
 	closeLeaveWritten func()
+	// runDial is set while the dial waits for the first Send.
+	runDial func(subprotocols []string)
 
 	mutex               sync.Mutex
 	socket              *websocket.Conn
@@ -173,6 +183,10 @@ func (c *connection) isLeaving() bool {
 func (c *connection) Send(message *protocol.ClientMessage) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.runDial != nil {
+		go c.runDial(protocol.EncodeEarlyJoin(message))
+		c.runDial = nil
+	}
 	c.queue = append(c.queue, message)
 	c.hasLeave = c.hasLeave || isFinalMessage(message) && (c.socket != nil || c.queue[0].Join == nil)
 	c.startWriter()
@@ -211,8 +225,7 @@ func (c *connection) writeQueue() {
 	}
 }
 
-func (c *connection) receiveMessages(ctx context.Context, dialer *Dialer, attempt uint32, handler sdk.ConnectionHandler) error {
-	dialled := dialer.dialAttempt(ctx, attempt)
+func (c *connection) receiveMessages(ctx context.Context, dialer *Dialer, dialled dialResult, handler sdk.ConnectionHandler) error {
 	if dialled.err != nil {
 		return dialled.err
 	}

@@ -69,17 +69,17 @@ func (d *Dialer) markOpen(ctx context.Context, url string) {
 	})
 }
 
-// dialAttempt dials the URL of attempt, and its rivals after HeadStart. It returns the first socket to open, or the
-// failure of that URL if it comes earlier. The other sockets carry no message, and only rank their gateways.
-func (d *Dialer) dialAttempt(ctx context.Context, attempt uint32) dialResult {
+// dialAttempt dials the URL of attempt with subprotocols, and its rivals after HeadStart. It returns the first socket to open, or the
+// failure of that URL if it comes earlier. The rivals that lose carry no message, and only rank their gateways.
+func (d *Dialer) dialAttempt(ctx context.Context, attempt uint32, subprotocols []string) dialResult {
 	url, rivals := d.GetURL(attempt), d.listRivals(attempt)
 	if d.inputTime.Store(new(time.Now())); len(rivals) == 0 {
-		return d.dialURL(ctx, url)
+		return d.dialURL(ctx, url, subprotocols)
 	}
 	results, winner := make(chan dialResult, 1+len(rivals)), make(chan dialResult, 1)
 	// The end of raceCtx does not close a socket that has opened.
 	raceCtx, cancel := context.WithTimeout(ctx, HeadStart+raceTimeout)
-	go func() { results <- d.dialURL(raceCtx, url) }()
+	go func() { results <- d.dialURL(raceCtx, url, subprotocols) }()
 	select {
 	case result := <-results:
 		cancel()
@@ -87,7 +87,7 @@ func (d *Dialer) dialAttempt(ctx context.Context, attempt uint32) dialResult {
 	case <-time.After(HeadStart):
 	}
 	for _, rival := range rivals {
-		go func() { results <- d.dialURL(raceCtx, rival) }()
+		go func() { results <- d.dialURL(raceCtx, rival, nil) }()
 	}
 	go func() {
 		defer cancel()

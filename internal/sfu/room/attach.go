@@ -45,6 +45,10 @@ func (r *Room) handleAttach(a *attachment) {
 		return
 	}
 	id := r.writer.Staged.FindRequest(request.Identity, request.RequestID)
+	if id != 0 && a.Request.IsEarly && !a.hasStagedJoin {
+		a.Refuse(&protocol.Error{Code: protocol.ErrorStaleAttempt, Message: "another connection has sent this join before its early copy arrived"})
+		return
+	}
 	if member := r.members.Get(id); member != nil {
 		member.handleResume(a)
 		return

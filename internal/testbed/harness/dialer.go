@@ -65,11 +65,20 @@ func (c *connection) sendOn(stream *netem.Stream, deliver func()) {
 	})
 }
 
-// runHandshake adds rawDelay to each round trip across the access link.
+// runHandshake adds rawDelay to each round trip across the access link. As in both SDKs, the upgrade request carries an early join.
 func (c *connection) runHandshake(roundTrips int, rawDelay time.Duration) {
 	if roundTrips > 0 {
 		sendReply := func() { c.sendOn(c.down, func() { c.runHandshake(roundTrips-1, rawDelay) }) }
-		c.sendOn(c.up, func() { c.dialer.loop.RunAfter(rawDelay, sendReply) })
+		var earlyJoin *protocol.ClientMessage
+		if isUpgrade := roundTrips == 1; isUpgrade && len(c.unsent) > 0 && !c.isClosed {
+			earlyJoin = c.unsent[0].ToEarlyJoin()
+		}
+		c.sendOn(c.up, func() {
+			c.dialer.loop.RunAfter(rawDelay, sendReply)
+			if earlyJoin != nil {
+				c.raw.Send(earlyJoin)
+			}
+		})
 		return
 	}
 	c.isOpen = true

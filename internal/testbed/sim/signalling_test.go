@@ -7,12 +7,12 @@ import (
 )
 
 // TCP, the WebSocket upgrade and the join take one round trip each.
-func TestJoinIsAcknowledgedAfterThreeRoundTrips(t *testing.T) {
+func TestJoinIsAcknowledgedAfterTwoRoundTrips(t *testing.T) {
 	t.Parallel()
 	record := runScenario(t, `{duration: 3s, links: {distant: {rtt: 100ms, down: {rate: 20Mbps}, up: {rate: 8Mbps}}},
 rooms: [{size: 2, cameras: 0, links: distant, join: {start: 1s, over: 0s}}]}`, Options{}).Records[0]
-	if latency := record.History.JoinAckAt - record.History.JoinRequestAt; latency < 300*time.Millisecond || latency > 350*time.Millisecond {
-		t.Errorf("expected the acknowledgement after 300ms to 350ms, actual %s", latency)
+	if latency := record.History.JoinAckAt - record.History.JoinRequestAt; latency < 200*time.Millisecond || latency > 250*time.Millisecond {
+		t.Errorf("expected the acknowledgement after 200ms to 250ms, actual %s", latency)
 	}
 }
 
