@@ -8,8 +8,8 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-func newFirstAttempt(c *controltest.Cluster, identity, requestID string) protocol.ClientMessage {
-	join := newJoin(c, identity, requestID)
+func newFirstAttempt(c *controltest.Cluster, requestID string) protocol.ClientMessage {
+	join := newJoin(c, "ada", requestID)
 	join.Join.Attempt = 1
 	return join
 }
@@ -23,7 +23,7 @@ func sendEarlyJoin(c *controltest.Cluster, join protocol.ClientMessage) *control
 
 func TestEarlyJoinIsAnsweredBeforeItsRepetition(t *testing.T) {
 	c := controltest.New(t, controltest.Options{})
-	join := newFirstAttempt(c, "ada", "request")
+	join := newFirstAttempt(c, "request")
 	socket := sendEarlyJoin(c, join)
 	checkJoined(t, socket)
 	for repetitionCount, expectedErrorCount := range []int{0, 1} {
@@ -38,7 +38,7 @@ func TestEarlyJoinIsAnsweredBeforeItsRepetition(t *testing.T) {
 func TestEarlyJoinReplacesAMemberOnlyAfterItsRepetition(t *testing.T) {
 	c := controltest.New(t, controltest.Options{})
 	present := checkJoined(t, sendFirstMessage(c, newJoin(c, "ada", "present")))
-	join := newFirstAttempt(c, "ada", "early")
+	join := newFirstAttempt(c, "early")
 	socket := sendEarlyJoin(c, join)
 	if committed := c.ReadRoster(room); committed.Version != present.RosterVersion || len(socket.Received) > 0 {
 		t.Fatalf("the changes are %v and the replies %v, expected only the first join", committed.Changes, socket.Received)
@@ -52,7 +52,7 @@ func TestEarlyJoinReplacesAMemberOnlyAfterItsRepetition(t *testing.T) {
 
 func TestLateEarlyJoinKeepsTheConnectionThatWonTheRace(t *testing.T) {
 	c := controltest.New(t, controltest.Options{})
-	join := newFirstAttempt(c, "ada", "request")
+	join := newFirstAttempt(c, "request")
 	winner := sendFirstMessage(c, join)
 	checkJoined(t, winner)
 	replies := sendEarlyJoin(c, join).Received
@@ -64,7 +64,7 @@ func TestLateEarlyJoinKeepsTheConnectionThatWonTheRace(t *testing.T) {
 func TestEarlyJoinTakesNoRegionFromItsGateway(t *testing.T) {
 	for region, expectedCount := range map[string]int{"": 0, "eu": 1} {
 		c := controltest.New(t, controltest.Options{NodeCount: 4, GatewayCount: 2, Regions: []string{"us", "eu"}})
-		join := newFirstAttempt(c, "ada", "request")
+		join := newFirstAttempt(c, "request")
 		join.Join.Token = c.SignToken(protocol.AccessClaims{Room: room, Identity: "ada", Region: region})
 		socket := sendEarlyJoin(c, join)
 		if members := c.ReadRoster(room).Members; len(members) != expectedCount {

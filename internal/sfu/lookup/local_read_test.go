@@ -14,7 +14,7 @@ import (
 
 // freezeLocalReader gives the node a store member that receives no further write.
 func (n *testNode) freezeLocalReader() {
-	n.service.LocalReader = memstore.Client{Database: n.Database.Clone(), Loop: n.Loop}
+	n.service.LocalReader = memstore.Client{Database: n.Clone(), Loop: n.Loop}
 }
 
 func (n *testNode) claimFor(owner roster.Grant) {
@@ -58,7 +58,7 @@ func TestRoomStartsAboveAFloorThatTheLocalReadLacks(t *testing.T) {
 	for _, key := range []string{schema.LossFloorKey, schema.BackupFloorKey, schema.GetFloorKey("room")} {
 		n := newNode()
 		n.freezeLocalReader()
-		n.Database.Apply(store.Transaction{Then: []store.Operation{schema.NewPut(key, floor)}})
+		n.Apply(store.Transaction{Then: []store.Operation{schema.NewPut(key, floor)}})
 		if owner := n.locateOwner(t, wire.Locate{}); owner.Epoch <= floor.Epoch || n.claims[0].Writer.GetHeader().Version < floor.Version {
 			t.Errorf("%s: expected numbers above %+v, actual header %+v", key, floor, n.claims[0].Writer.GetHeader())
 		}
