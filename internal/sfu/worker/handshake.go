@@ -21,6 +21,9 @@ const (
 	flightRepeatCount    = 3
 	// maxRepeatedFlights covers the node's two flights and three retransmissions.
 	maxRepeatedFlights = 5
+	// After a False Start the client's deadlines run for a round trip before its feedback lets the beacons confirm
+	// delivery. Above maxFalseStartRoundTrip, that would cause a rejoin.
+	maxFalseStartRoundTrip = 400 * time.Millisecond
 )
 
 // flightRepeater holds the progress of a handshake and its latest datagram, which is a whole flight.
@@ -35,8 +38,9 @@ type flightRepeater struct {
 	keys *secure.Keys
 	// isComplete means that the client's Finished has arrived.
 	isComplete bool
-	// isBlocked means that packet waits for a selected path.
-	isBlocked bool
+	// startTime is that of the handshake. allowsFalseStart means that a path was selected within maxFalseStartRoundTrip of it.
+	startTime        eventloop.Time
+	allowsFalseStart bool
 }
 
 // earlyMedia is an SRTP or SRTCP packet that has overtaken the end of the handshake.
@@ -92,6 +96,7 @@ func (s *session) startHandshakeIfReady() {
 	if !s.needsHandshake() {
 		return
 	}
+	s.flight.startTime = s.worker.config.Loop.Now()
 	s.flight.timer = s.worker.config.Loop.NewTimer(s.sendFlight)
 	s.handshake = s.worker.config.Suite.StartHandshake(secure.HandshakeConfig{
 		Role:              role,
@@ -153,9 +158,18 @@ func (s *session) confirmHandshake() {
 	s.closeHandshake()
 }
 
+// handleFirstSelection sends a flight that has waited for the path. It must precede the media, which a client without keys discards.
+func (s *session) handleFirstSelection() {
+	if s.flight.sentCount > 1 {
+		s.sendFlight()
+	}
+	s.flight.allowsFalseStart = s.worker.config.Loop.Now().Sub(s.flight.startTime) <= maxFalseStartRoundTrip
+	s.startMediaIfReady()
+}
+
 // startMediaIfReady waits for the handshake's keys and for the whole answer.
 func (s *session) startMediaIfReady() {
-	if s.flight.keys == nil || s.description.IsAnswerPartial {
+	if s.flight.keys == nil || s.description.IsAnswerPartial || !s.flight.isComplete && !s.flight.allowsFalseStart {
 		return
 	}
 	keys, held := *s.flight.keys, s.earlyMedia
@@ -173,7 +187,6 @@ func (s *session) startMediaIfReady() {
 }
 
 func (s *session) sendFlight() {
-	s.flight.isBlocked = !s.path.HasSelected && s.flight.sentCount > 1
 	switch {
 	case s.path.HasSelected:
 		s.sendControl(s.path.Selected, s.flight.packet)

@@ -16,3 +16,10 @@ rooms: [{count: 4, size: 6, cameras: 0, links: far, join: {over: 5s}}]}`)
 		t.Errorf("audio: expected a median of at most 40 ms, actual %+v", audio)
 	}
 }
+
+func TestJoinOverASatelliteLinkCausesNoRejoin(t *testing.T) {
+	t.Parallel()
+	verdict, _ := runHealthyScenario(t, `{duration: 12s, links: {satellite: {rtt: 800ms, down: {rate: 2Mbps}, up: {rate: 1Mbps}}},
+rooms: [{size: 3, cameras: 0, links: satellite, join: {over: 1s}}]}`)
+	checkNoRejoin(t, verdict)
+}
