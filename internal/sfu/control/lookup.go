@@ -40,6 +40,10 @@ func (n *Node) startLookups() {
 	})
 	if n.self.Region != "" {
 		n.lookups.LocalReader = n.store.GetLocalReader()
+		n.lookups.HasCapacity = func(sizeHint int) bool {
+			_, refusal := n.checkRoomCapacity(sizeHint)
+			return refusal == nil
+		}
 	}
 	n.scanner = cleanup.Start(cleanup.Config{
 		Loop: n.loop, Logger: n.logger, Store: n.store, Network: n.config.Network, Registry: n.registry,

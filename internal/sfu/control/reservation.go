@@ -25,15 +25,19 @@ type reservationCheck struct {
 
 // admitRoom returns the participant count to reserve for a new room with sizeHint, and the refusal if the node lacks that capacity.
 func (n *Node) admitRoom(sizeHint int) (expectedCount int, refusal *protocol.Error) {
+	if expectedCount, refusal = n.checkRoomCapacity(sizeHint); refusal != nil {
+		n.refusalCount++
+	}
+	return expectedCount, refusal
+}
+
+func (n *Node) checkRoomCapacity(sizeHint int) (expectedCount int, refusal *protocol.Error) {
 	capacity := n.getResources().GetRoomCapacity()
 	expectedCount = placement.GetExpectedSize(sizeHint, capacity.Count)
 	if n.mediaPath.IsOutOfService() {
 		capacity = placement.Capacity{Resource: "faulty media path"}
 	}
-	if refusal = capacity.Admit(n.getAdmissionLoad(), expectedCount); refusal != nil {
-		n.refusalCount++
-	}
-	return expectedCount, refusal
+	return expectedCount, capacity.Admit(n.getAdmissionLoad(), expectedCount)
 }
 
 // admitFirstJoin runs the admission that the room's claim omitted. If it fails, the room is released so that

@@ -11,9 +11,9 @@ import (
 // A shorter one also gives up on a busy member.
 const localReadTimeout = 30 * time.Millisecond
 
-// isFirstForJoin reports whether request is only for joins, and doubts no owner.
-func isFirstForJoin(request *wire.Locate) bool {
-	return !request.IsAdmitted && !request.HasNoJoin && request.LostEpoch == 0 && request.Evidence == roster.Evidence{}
+// mayReadLocally reports whether request is only for joins, and doubts no owner. A refusal needs a linearizable read.
+func (s *Service) mayReadLocally(request *wire.Locate) bool {
+	return s.LocalReader != nil && !request.IsAdmitted && !request.HasNoJoin && request.LostEpoch == 0 && s.HasCapacity(request.SizeHint)
 }
 
 // readHeaderLocally saves a join the linearizable read, which across regions takes as long as a commit. An outdated
@@ -30,8 +30,8 @@ func (l *lookup) readHeaderLocally() {
 		case l.finishIfHeld():
 		case err == nil && header.Owner.Address != "":
 			l.finish(wire.Location{Owner: header.Owner})
-		case err == nil && !header.IsStored() && l.Holder.CanClaim(false) && !l.Store.CheckEvidence(header, 0, ""):
-			l.header, l.isHeaderUnverified = header, true
+		case err == nil && !header.IsStored() && l.HasCapacity(l.request.SizeHint) && !l.Store.CheckEvidence(header, 0, ""):
+			l.header = header
 			l.Store.RaiseFloor(header.Floors.Deleted)
 			l.continueHistory()
 		default:

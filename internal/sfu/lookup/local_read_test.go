@@ -15,6 +15,7 @@ import (
 // freezeLocalReader gives the node a store member that receives no further write.
 func (n *testNode) freezeLocalReader() {
 	n.service.LocalReader = memstore.Client{Database: n.Clone(), Loop: n.Loop}
+	n.service.HasCapacity = func(int) bool { return true }
 }
 
 func (n *testNode) claimFor(owner roster.Grant) {
@@ -44,7 +45,7 @@ func TestOutdatedAbsenceNeitherClaimsNorRefusesARoom(t *testing.T) {
 	for _, isFull := range []bool{false, true} {
 		n, expected := newNode(), roster.Grant{Address: "owner", Epoch: 1}
 		if n.freezeLocalReader(); isFull {
-			n.service.Holder = fullNode{n}
+			n.service.Holder, n.service.HasCapacity = fullNode{n}, func(int) bool { return false }
 		}
 		n.claimFor(expected)
 		if actual := n.locateOwner(t, wire.Locate{}); actual != expected || len(n.claims) > 0 {
@@ -79,6 +80,7 @@ func TestOnlyAFirstLookupForAJoinTakesAnOutdatedOwner(t *testing.T) {
 
 func TestLookupOutlastsALocalReadThatHangs(t *testing.T) {
 	n := newNode()
+	n.freezeLocalReader()
 	n.service.LocalReader = backloggedStore{n.Client}
 	n.locateOwner(t, wire.Locate{})
 	if n.Loop.RunFor(10 * time.Second); len(n.claims) != 1 || len(n.locations) != 1 {

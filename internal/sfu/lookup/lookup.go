@@ -24,8 +24,6 @@ type lookup struct {
 	// gateways are the addresses that wait for the result.
 	gateways []string
 	header   roster.Header
-	// isHeaderUnverified means that header is from a local read, and may be outdated.
-	isHeaderUnverified bool
 	// queried are the addresses whose Holding is outstanding.
 	queried []string
 	// hasOwnerAnswered means that the header's owner has sent its Holding.
@@ -45,7 +43,7 @@ func (l *lookup) finishIfHeld() bool {
 
 func (l *lookup) readHeader() {
 	roster.ReadHeader(l.Store, l.request.Room, func(header roster.Header, err error) {
-		l.header, l.isHeaderUnverified = header, false
+		l.header = header
 		l.Store.RaiseFloor(header.GetFloor().Merge(header.Floors.Deleted))
 		switch owner := header.Owner; {
 		case l.finishIfHeld():
@@ -133,11 +131,7 @@ func (l *lookup) claimRoom() {
 	expectedCount := 0
 	if l.header.MemberCount == 0 && !l.request.IsAdmitted {
 		var refusal *protocol.Error
-		switch expectedCount, refusal = l.Holder.ReserveCapacity(l.request.SizeHint); {
-		case refusal != nil && l.isHeaderUnverified:
-			l.readHeader()
-			return
-		case refusal != nil:
+		if expectedCount, refusal = l.Holder.ReserveCapacity(l.request.SizeHint); refusal != nil {
 			l.finish(wire.Location{Refusal: refusal})
 			return
 		}

@@ -68,6 +68,8 @@ type Config struct {
 	Store  Store
 	// LocalReader is nil unless the store's leader may be in another region. See store.Transaction.IsLocalRead.
 	LocalReader store.Store
+	// HasCapacity accompanies LocalReader, and reports whether Holder.ReserveCapacity would succeed.
+	HasCapacity func(sizeHint int) bool
 	Network     wire.Network
 	Monitor     *liveness.Monitor
 	Holder      Holder
@@ -108,7 +110,7 @@ func (s *Service) HandleLocate(address string, request *wire.Locate) {
 	case !isNew || l.finishIfHeld():
 	case request.IsAdmitted && s.MustDeferRecovery != nil && s.MustDeferRecovery(len(s.lookups)-1):
 		l.finish(wire.Location{})
-	case s.LocalReader != nil && isFirstForJoin(request):
+	case s.mayReadLocally(request):
 		l.readHeaderLocally()
 	default:
 		l.readHeader()
