@@ -89,8 +89,13 @@ func assignFaults(plan *scenario.Plan, machines []probe) (faults []fault, err er
 			return nil, fmt.Errorf("the fault %s at %s has no target", planned.GetName(), planned.At)
 		}
 		assigned := fault{Fault: planned}
-		for _, target := range targets {
-			assigned.Hosts = append(assigned.Hosts, target.Host)
+		for _, machine := range machines {
+			// A packet filter cannot separate the outgoing connections of two nodes with one address.
+			if slices.ContainsFunc(targets, func(target probe) bool {
+				return target == machine || faultEffects[planned.Action].hasFilter && target.Host == getSiblingHost(machine.Host)
+			}) {
+				assigned.Hosts = append(assigned.Hosts, machine.Host)
+			}
 		}
 		faults = append(faults, assigned)
 	}

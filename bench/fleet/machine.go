@@ -23,9 +23,7 @@ const (
 	// These lie in resultsDirectory.
 	logFile, recordsFile, measurementsFile = "log", "records", "measurements.json"
 
-	monitoringAddress = "127.0.0.1:7899"
-	mediaPort         = 7890
-	readyTimeout      = 90 * time.Second
+	readyTimeout = 90 * time.Second
 )
 
 // machine is the one on which this program runs. It has one process, which is a server or a generator.
@@ -82,7 +80,7 @@ func (m *machine) prepareRun([]string) error {
 		return err
 	}
 	for endTime := time.Now().Add(readyTimeout); ; time.Sleep(200 * time.Millisecond) {
-		_, err := fetchURL("http://"+monitoringAddress+"/readyz", "", time.Second)
+		_, err := fetchURL("http://"+m.getMonitoringAddress()+"/readyz", "", time.Second)
 		if err == nil {
 			return nil
 		}
@@ -124,13 +122,14 @@ func (m *machine) startServer(options ...string) error {
 		m.Role, "--log.format=json", "--node.name=" + m.Host, "--node.ip=" + m.Address.String(), "--node.region=" + m.Region,
 		fmt.Sprintf("--node.zone=%s-%d", m.Region, 1+regionIndex%zoneCount), "--store.endpoints=" + l.joinAddresses(roleStore, "%s:7870"),
 		"--secrets.tls-directory=" + l.getPath(secretsDirectory), "--secrets.token-key-files=" + l.getTokenKeyPath(),
-		"--" + m.Role + ".monitoring-listen=" + monitoringAddress,
+		"--" + m.Role + ".monitoring-listen=" + m.getMonitoringAddress(),
 	}
 	switch m.Role {
 	case roleStore:
 		arguments = append(arguments, "--store.data-directory="+m.getPath(storeDirectory))
 	case roleNode:
-		arguments = append(arguments, fmt.Sprint("--sfu.max-participants=", m.Cores*l.ParticipantsPerCore))
+		arguments = append(arguments, fmt.Sprint("--sfu.max-participants=", m.Cores*l.ParticipantsPerCore),
+			fmt.Sprint("--sfu.media-listen=:", m.getPorts().media), fmt.Sprint("--sfu.cluster-listen=:", m.getPorts().cluster))
 	}
 	_, err := m.startProcess(slices.Concat(arguments, options, l.ServerOptions))
 	return err

@@ -13,7 +13,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,8 +21,6 @@ import (
 )
 
 const (
-	// servicePort carries echoes over UDP and results over TCP. No fault filters it.
-	servicePort   = 7900
 	echoPeerCount = 7
 	echoTimeout   = time.Second
 	echoBytes     = 200
@@ -44,10 +41,6 @@ type probe struct {
 
 // getPenalty ranks the machines: 10 ms of echo delay weigh as much as 1% of stolen CPU.
 func (p *probe) getPenalty() float64 { return p.StolenShare + p.EchoDelay.Seconds() }
-
-func formatServiceAddress(host string) string {
-	return net.JoinHostPort(host, strconv.Itoa(servicePort))
-}
 
 func newServeCommand() *cobra.Command {
 	return &cobra.Command{
@@ -77,7 +70,8 @@ func newProbeCommand() *cobra.Command {
 	duration := command.Flags().Duration("duration", 20*time.Second, "Length of the test load.")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		result := probe{Host: arguments[0], Role: arguments[1], Region: arguments[2], Cores: runtime.NumCPU()}
-		addresses, err := net.DefaultResolver.LookupNetIP(command.Context(), "ip4", result.Host)
+		name, _ := parseHost(result.Host)
+		addresses, err := net.DefaultResolver.LookupNetIP(command.Context(), "ip4", name)
 		if err != nil {
 			return err
 		}
@@ -88,7 +82,7 @@ func newProbeCommand() *cobra.Command {
 		}
 		var group sync.WaitGroup
 		group.Go(func() { result.Speed = measureSpeed(*duration) })
-		result.EchoDelay, err = measureEchoDelay(result.Host, arguments[3:], *duration, probeEchoesPerSecond)
+		result.EchoDelay, err = measureEchoDelay(name, arguments[3:], *duration, probeEchoesPerSecond)
 		if group.Wait(); err != nil {
 			return err
 		}

@@ -55,7 +55,7 @@ func downloadResults(machine probe, directory string) error {
 		return err
 	}
 	for _, name := range names {
-		data, err := fetchURL(fmt.Sprintf("http://%s/%s", formatServiceAddress(machine.Address.String()), name), "", downloadTimeout)
+		data, err := fetchURL(fmt.Sprintf("http://%s/%s", netip.AddrPortFrom(machine.Address, machine.getPorts().service), name), "", downloadTimeout)
 		if err != nil {
 			return fmt.Errorf("%s: %w", machine.Host, err)
 		}
@@ -137,7 +137,7 @@ func listNodeFaults(l *layout, machines []*machineResult) (faults []load.Externa
 		for _, applied := range machine.Faults {
 			isApplied[applied.Index] = true
 			if applied.HadParticipants && l.Faults[applied.Index].Action != scenario.ActionDrain {
-				faults = append(faults, load.ExternalFault{Time: applied.Time, Address: netip.AddrPortFrom(machine.Address, mediaPort)})
+				faults = append(faults, load.ExternalFault{Time: applied.Time, Address: machine.getMediaAddress()})
 			}
 		}
 	}

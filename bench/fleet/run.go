@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/curvato/steadycall/internal/ops/config"
 	"github.com/curvato/steadycall/internal/testbed/load"
@@ -39,7 +40,7 @@ type measurements struct {
 	EchoDelay time.Duration
 }
 
-// sample holds cumulative CPU seconds. The last two are those of the machine's process, and the others of all its cores.
+// sample holds cumulative CPU seconds. The last two are those of the machine's process, and the others of the cores that it may use.
 type sample struct {
 	Time                       time.Time
 	Total, Idle, Disk, Stolen  float64
@@ -53,10 +54,14 @@ func readSample(pid int) (sample, error) {
 		return sample{}, err
 	}
 	statistics, err := filesystem.Stat()
-	cpu := statistics.CPUTotal
-	result := sample{
-		Time: time.Now(), Idle: cpu.Idle, Disk: cpu.Iowait, Stolen: cpu.Steal,
-		Total: cpu.User + cpu.Nice + cpu.System + cpu.Idle + cpu.Iowait + cpu.IRQ + cpu.SoftIRQ + cpu.Steal,
+	var cores unix.CPUSet
+	err = errors.Join(err, unix.SchedGetaffinity(0, &cores))
+	result := sample{Time: time.Now()}
+	for index, cpu := range statistics.CPU {
+		if cores.IsSet(int(index)) {
+			result.Idle, result.Disk, result.Stolen = result.Idle+cpu.Idle, result.Disk+cpu.Iowait, result.Stolen+cpu.Steal
+			result.Total += cpu.User + cpu.Nice + cpu.System + cpu.Idle + cpu.Iowait + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
+		}
 	}
 	if process, err := filesystem.Proc(pid); err == nil {
 		times, _ := process.Stat()
@@ -67,7 +72,7 @@ func readSample(pid int) (sample, error) {
 
 // readMetrics returns the server's metrics other than histogram buckets, each summed over its labels.
 func (m *machine) readMetrics() map[string]float64 {
-	text, _ := fetchURL("http://"+monitoringAddress+"/metrics", "", metricsTimeout) // A failed server has none.
+	text, _ := fetchURL("http://"+m.getMonitoringAddress()+"/metrics", "", metricsTimeout) // A failed server has none.
 	metrics := map[string]float64{}
 	for line := range strings.Lines(string(text)) {
 		if !strings.HasPrefix(line, "steadycall_") && !strings.HasPrefix(line, "etcd_server_proposals_") {
@@ -158,7 +163,7 @@ func (m *machine) takeProfiles(phases []phase, startTime time.Time) (map[string]
 	for _, phase := range phases {
 		time.Sleep(time.Until(startTime.Add(phase.Start)))
 		length := phase.End - phase.Start
-		url := fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%.0f", monitoringAddress, length.Seconds())
+		url := fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%.0f", m.getMonitoringAddress(), length.Seconds())
 		if profile, err := fetchURL(url, keyring.SignAdminToken("fleet", time.Now().Add(time.Minute)), length+3*time.Second); err == nil {
 			profiles[phase.name] = profile
 		}

@@ -87,13 +87,13 @@ func (t *table) printTables(writer io.Writer) (err error) {
 
 // listSurgeCompletions returns when each node finished the last DTLS handshake of the surge's newcomers.
 func (t *table) listSurgeCompletions(surge phase) (completions []completion) {
-	nodes := map[netip.Addr]*machineResult{}
+	nodes := map[netip.AddrPort]*machineResult{}
 	for _, machine := range t.machines {
-		nodes[machine.Address] = machine
+		nodes[machine.getMediaAddress()] = machine
 	}
 	for _, record := range t.records {
 		if t.plan.Participants[record.Index].Room.JoinPeriod == surge.Interval && len(record.Paths) > 0 && record.Setup.HandshakeAt != scenario.Forever {
-			completions = append(completions, completion{nodes[record.Paths[0].Address.Addr()], record.Setup.HandshakeAt - surge.Start, 1})
+			completions = append(completions, completion{nodes[record.Paths[0].Address], record.Setup.HandshakeAt - surge.Start, 1})
 		}
 	}
 	return completions

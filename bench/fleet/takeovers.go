@@ -52,9 +52,9 @@ type takeover struct {
 // groupTakeovers returns the takeovers by the index of the fault that caused them, or by noFault.
 // It omits those by a node that has a fault itself, since those serve nobody.
 func groupTakeovers(l *layout, machines []*machineResult) map[int][]takeover {
-	owners, groups := map[netip.Addr]*machineResult{}, map[int][]takeover{}
+	owners, groups := map[netip.AddrPort]*machineResult{}, map[int][]takeover{}
 	for _, machine := range machines {
-		owners[machine.Address] = machine
+		owners[machine.getClusterAddress()] = machine
 	}
 	for _, machine := range machines {
 		for index, line := range machine.log {
@@ -62,8 +62,8 @@ func groupTakeovers(l *layout, machines []*machineResult) map[int][]takeover {
 				continue
 			}
 			cause := appliedFault{Index: noFault, Time: line.Time}
-			if address, err := netip.ParseAddrPort(line.PreviousOwner); err == nil && owners[address.Addr()] != nil {
-				cause = owners[address.Addr()].findFault(l, line.Time)
+			if address, err := netip.ParseAddrPort(line.PreviousOwner); err == nil && owners[address] != nil {
+				cause = owners[address].findFault(l, line.Time)
 			}
 			result := takeover{newOwner: machine, delay: line.Time.Sub(cause.Time), wasRecovery: line.Message == messageRecovery}
 			if offset := slices.IndexFunc(machine.log[index:], func(claim logLine) bool {
