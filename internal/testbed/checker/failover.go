@@ -61,8 +61,7 @@ func excuseRejoins(sender *Subject) Spans {
 }
 
 func (r *Run) checkFailovers(subject *Subject, verdict *Verdict) {
-	for index := range r.Faults {
-		fault := &r.Faults[index]
+	for _, fault := range subject.Faults {
 		path, isOwnNode, isHit := subject.findHitPath(fault)
 		if !isHit {
 			continue

@@ -42,9 +42,9 @@ func (r *Run) checkRejoinGap(subject *Subject, fault *Fault, excuse senderExcuse
 	start := max(rejoinAt, fault.At)
 	audio, video := findAudioRecovery(subject, fault.At, excuse), findVideoRecovery(subject, fault.At, excuse)
 	missing := audio.clock.Unite(video.clock)
-	for _, other := range r.Faults {
+	for _, other := range subject.Faults {
 		span := Span{other.At, min(other.RecoverAt, scenario.Forever-startupPeriod) + startupPeriod}
-		if len(other.Nodes) > 1 || r.hasHitSoleProcess(&other) {
+		if len(other.Nodes) > 1 || r.hasHitSoleProcess(other) {
 			outages.Add(span)
 		}
 		outages = outages.Unite(failed.Clip(span))

@@ -117,6 +117,23 @@ func (r *Run) Check() *Verdict {
 	return verdict
 }
 
+// listRoomFaults returns the faults by room index. Every shard records its own entry for a fault, so a large run has thousands.
+func (r *Run) listRoomFaults() map[int][]*Fault {
+	roomFaults := map[int][]*Fault{}
+	for index := range r.Faults {
+		fault := &r.Faults[index]
+		for _, roomIndex := range fault.RoomIndexes {
+			roomFaults[roomIndex] = append(roomFaults[roomIndex], fault)
+		}
+		if fault.RoomIndexes == nil {
+			for _, room := range r.Plan.Rooms {
+				roomFaults[room.Index] = append(roomFaults[room.Index], fault)
+			}
+		}
+	}
+	return roomFaults
+}
+
 func (r *Run) buildSubjects(roomCalls map[int][]*APICall) []*Subject {
 	byIndex := make([]*Subject, len(r.Plan.Participants))
 	for _, record := range r.Records {
@@ -125,6 +142,7 @@ func (r *Run) buildSubjects(roomCalls map[int][]*APICall) []*Subject {
 		subject.applyRestrictions(roomCalls[subject.Room.Index])
 		byIndex[record.Index] = subject
 	}
+	roomFaults := r.listRoomFaults()
 	for _, room := range r.Plan.Rooms {
 		var roommates []*Subject
 		for _, member := range room.Members {
@@ -133,7 +151,7 @@ func (r *Run) buildSubjects(roomCalls map[int][]*APICall) []*Subject {
 			}
 		}
 		for _, subject := range roommates {
-			subject.Roommates = roommates
+			subject.Roommates, subject.Faults = roommates, roomFaults[room.Index]
 			for _, tile := range subject.Record.Tiles {
 				if sender := byIndex[tile.Sender]; sender != nil {
 					subject.Tiles = append(subject.Tiles, newTileView(tile, sender))

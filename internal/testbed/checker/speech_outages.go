@@ -2,7 +2,7 @@ package checker
 
 // ListSpeechOutages returns the intervals in which the others spoke for over MaxSilence and no node sent the participant any of it.
 // A node that receives nothing still sends reports, so Record.Silences misses such an outage.
-func (s *Subject) ListSpeechOutages(faults []Fault) (outages []Span) {
+func (s *Subject) ListSpeechOutages() (outages []Span) {
 	for _, gap := range (Spans{s.connected}).Subtract(s.Record.ForwardedSpeech) {
 		if gap.GetDuration() <= MaxSilence {
 			continue
@@ -15,7 +15,7 @@ func (s *Subject) ListSpeechOutages(faults []Fault) (outages []Span) {
 			// Later speech can still be in the sender's uplink when either record ends.
 			delivered := Span{0, min(s.Record.EndAt, sender.Record.EndAt) - sender.Up.Queue - sender.Up.Delay}
 			if spoken := sender.Record.Spoken.Clip(sender.connected.Intersect(gap).Intersect(delivered)); len(spoken) > 0 {
-				lost = lost.Unite(spoken.Subtract(sender.findInterruptions(faults)))
+				lost = lost.Unite(spoken.Subtract(sender.findInterruptions()))
 			}
 		}
 		if lost.GetDuration() > MaxSilence {
@@ -26,11 +26,11 @@ func (s *Subject) ListSpeechOutages(faults []Fault) (outages []Span) {
 }
 
 // findInterruptions returns when the participant's link was slow, and the Aftermath of that and of each fault of its node.
-func (s *Subject) findInterruptions(faults []Fault) (interruptions Spans) {
+func (s *Subject) findInterruptions() (interruptions Spans) {
 	for _, slow := range s.SlowDown.Unite(s.SlowUp) {
 		interruptions.Add(Span{slow.Start, min(slow.End, s.Record.EndAt) + Aftermath})
 	}
-	for _, fault := range faults {
+	for _, fault := range s.Faults {
 		if path, hasPath := s.FindPath(fault.At); hasPath && fault.HasHit(s, path.Address) {
 			interruptions.Add(Span{fault.At, fault.At + Aftermath})
 		}

@@ -52,6 +52,8 @@ type Subject struct {
 	// Roommates lists the room's recorded participants, this one included.
 	Roommates []*Subject
 	Tiles     []*TileView
+	// Faults lists those of the run that apply to its room.
+	Faults []*Fault
 
 	// connected is the part of Measured since its first media session, outside which it has no media to resume.
 	connected Span

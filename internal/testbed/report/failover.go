@@ -60,16 +60,23 @@ type FaultOutcome struct {
 
 func summarizeFailover(run *checker.Run, verdict *checker.Verdict) Failover {
 	failures := slices.DeleteFunc(slices.Clone(verdict.Failovers), func(failover checker.Failover) bool { return failover.Fault.IsDrain() })
-	summary := Failover{Gaps: summarizeGaps(failures, run.Faults), Faults: []FaultOutcome{}}
+	summary := Failover{Gaps: summarizeGaps(failures), Faults: []FaultOutcome{}}
+	failoversByFault := map[*checker.Fault][]checker.Failover{}
+	for _, failover := range verdict.Failovers {
+		failoversByFault[failover.Fault] = append(failoversByFault[failover.Fault], failover)
+	}
 	for _, entries := range groupFaults(run.Faults) {
 		fault := entries[0]
 		if len(fault.Nodes) == 0 {
 			continue
 		}
-		affected := slices.DeleteFunc(slices.Clone(verdict.Failovers), func(failover checker.Failover) bool { return !slices.Contains(entries, failover.Fault) })
+		var affected []checker.Failover
+		for _, entry := range entries {
+			affected = append(affected, failoversByFault[entry]...)
+		}
 		summary.Faults = append(summary.Faults, FaultOutcome{
 			AtSeconds: fault.At.Seconds(), Action: fault.Action, Target: fault.Target, Nodes: fault.Nodes,
-			Gaps: summarizeGaps(affected, run.Faults), LongestAudioGapMillis: findLongestAudioGaps(affected),
+			Gaps: summarizeGaps(affected), LongestAudioGapMillis: findLongestAudioGaps(affected),
 		})
 	}
 
@@ -81,7 +88,7 @@ func summarizeFailover(run *checker.Run, verdict *checker.Verdict) Failover {
 	var unprotected ratio
 	for _, subject := range verdict.Subjects {
 		for index, paths := 1, subject.Record.Paths; index < len(paths); index++ {
-			if paths[index].Epoch != paths[index-1].Epoch && !isExplained(subject, paths[index-1], paths[index].At, run.Faults) {
+			if paths[index].Epoch != paths[index-1].Epoch && !isExplained(subject, paths[index-1], paths[index].At) {
 				key := takeover{subject.Room.Index, paths[index].Epoch}
 				if spurious[key] = true; slices.Contains(subject.Record.PlannedEpochs, key.epoch) {
 					planned[key] = true
@@ -89,10 +96,10 @@ func summarizeFailover(run *checker.Run, verdict *checker.Verdict) Failover {
 			}
 		}
 		summary.AllRejoins += len(subject.Record.Rejoins)
-		summary.RejoinsWithoutFault += countRejoinsWithoutFault(subject, run.Faults)
+		summary.RejoinsWithoutFault += countRejoinsWithoutFault(subject)
 		if !subject.Room.IsSignallingOnly {
 			measured := subject.Measured.GetDuration().Seconds()
-			unprotected.add(ratio{measured - getSeconds(findProtection(subject, subject.Record.Standbys, run.Faults).Clip(subject.Measured)), measured})
+			unprotected.add(ratio{measured - getSeconds(findProtection(subject, subject.Record.Standbys).Clip(subject.Measured)), measured})
 		}
 	}
 	summary.SpuriousTakeovers, summary.UnprotectedShare = len(spurious), unprotected.getValue()
@@ -102,11 +109,11 @@ func summarizeFailover(run *checker.Run, verdict *checker.Verdict) Failover {
 
 // countRejoinsWithoutFault counts the rejoins that began while no fault had hit the subject's node,
 // and later than checker.Aftermath after the start and the end of every fault.
-func countRejoinsWithoutFault(subject *checker.Subject, faults []checker.Fault) (count int) {
+func countRejoinsWithoutFault(subject *checker.Subject) (count int) {
 	for _, rejoin := range subject.Record.Rejoins {
 		path, _ := subject.FindPath(rejoin.At)
 		isRecent := func(at time.Duration) bool { return rejoin.At >= at && rejoin.At-at < checker.Aftermath }
-		if !slices.ContainsFunc(faults, func(fault checker.Fault) bool {
+		if !slices.ContainsFunc(subject.Faults, func(fault *checker.Fault) bool {
 			isOngoing := fault.HasHit(subject, path.Address) && checker.Span{Start: fault.At, End: fault.RecoverAt}.Contains(rejoin.At)
 			return len(fault.Nodes) > 0 && (isOngoing || isRecent(fault.At) || isRecent(fault.RecoverAt))
 		}) {
@@ -133,17 +140,17 @@ func groupFaults(faults []checker.Fault) (groups [][]*checker.Fault) {
 }
 
 // isExplained reports whether a fault hit the node of a path that ended at endAt.
-func isExplained(subject *checker.Subject, path checker.Path, endAt time.Duration, faults []checker.Fault) bool {
-	return slices.ContainsFunc(faults, func(fault checker.Fault) bool {
+func isExplained(subject *checker.Subject, path checker.Path, endAt time.Duration) bool {
+	return slices.ContainsFunc(subject.Faults, func(fault *checker.Fault) bool {
 		return fault.HasHit(subject, path.Address) && fault.At <= endAt && path.At < fault.RecoverAt+checker.Aftermath
 	})
 }
 
 // findProtection returns when the participant was connected to one of standbys that no fault had hit.
-func findProtection(subject *checker.Subject, standbys []checker.Standby, faults []checker.Fault) (protection checker.Spans) {
+func findProtection(subject *checker.Subject, standbys []checker.Standby) (protection checker.Spans) {
 	for _, standby := range standbys {
 		spans := checker.Spans{standby.Span}
-		for _, fault := range faults {
+		for _, fault := range subject.Faults {
 			if fault.HasHit(subject, standby.Address) && !fault.IsDrain() {
 				spans = spans.Subtract(checker.Spans{{Start: fault.At, End: fault.RecoverAt}})
 			}
@@ -153,7 +160,7 @@ func findProtection(subject *checker.Subject, standbys []checker.Standby, faults
 	return protection
 }
 
-func summarizeGaps(failovers []checker.Failover, faults []checker.Fault) Gaps {
+func summarizeGaps(failovers []checker.Failover) Gaps {
 	gaps := Gaps{Affected: len(failovers)}
 	var audio, video, requestCounts, standbyDelays samples
 	for _, failover := range failovers {
@@ -180,7 +187,7 @@ func summarizeGaps(failovers []checker.Failover, faults []checker.Fault) Gaps {
 			standbys := slices.DeleteFunc(slices.Clone(subject.Record.Standbys), func(standby checker.Standby) bool {
 				return standby.Address == path.Address && standby.Start <= movedAt
 			})
-			for _, span := range findProtection(subject, standbys, faults) {
+			for _, span := range findProtection(subject, standbys) {
 				if span.End > movedAt {
 					standbyDelays.addMillis(max(span.Start, movedAt) - faultAt)
 					break

@@ -20,8 +20,13 @@ const (
 // Promise 3 covers only recorded faults, and promise 5 only a longer silence at the end, so such a run would otherwise pass.
 func checkOutages(run *checker.Run, subjects []*checker.Subject) error {
 	var descriptions []string
+	// A participant's node is unknown until its first packet, so the Aftermath of every fault excuses that wait.
+	var aftermaths checker.Spans
+	for _, fault := range run.Faults {
+		aftermaths.Add(checker.Span{Start: fault.At, End: fault.At + checker.Aftermath})
+	}
 	for _, subject := range subjects {
-		if outage, isFound := findUncheckedOutage(subject, run.Faults); isFound {
+		if outage, isFound := findUncheckedOutage(subject, aftermaths); isFound {
 			descriptions = append(descriptions, fmt.Sprintf("%s from %.1f to %.1f s", checker.DescribeParticipant(subject.Participant), outage.Start.Seconds(), outage.End.Seconds()))
 		}
 	}
@@ -33,16 +38,16 @@ func checkOutages(run *checker.Run, subjects []*checker.Subject) error {
 }
 
 // findUncheckedOutage returns an outage on a working link that no fault explains, or that lasts until the run ends.
-func findUncheckedOutage(subject *checker.Subject, faults []checker.Fault) (outage checker.Span, isFound bool) {
+func findUncheckedOutage(subject *checker.Subject, aftermaths checker.Spans) (outage checker.Span, isFound bool) {
 	record := subject.Record
 	wait := getFirstPacketWait(subject)
-	if subtractFaults(wait, faults).Subtract(findSlowPeriods(subject)).GetDuration() > maxRejoinDuration {
+	if (checker.Spans{wait}).Subtract(aftermaths).Subtract(findSlowPeriods(subject)).GetDuration() > maxRejoinDuration {
 		return wait, true
 	}
-	for _, outage := range append(listOutages(record), subject.ListSpeechOutages(faults)...) {
+	for _, outage := range append(listOutages(record), subject.ListSpeechOutages()...) {
 		path, hasPath := subject.FindPath(outage.Start)
 		isUnresolved := outage.End == record.EndAt && record.History.LeaveRequestAt == scenario.Forever
-		if hasPath && !hasSlowLink(subject, outage) && (isUnresolved || !isExplained(subject, checker.Path{At: outage.Start, Address: path.Address}, outage.End, faults)) {
+		if hasPath && !hasSlowLink(subject, outage) && (isUnresolved || !isExplained(subject, checker.Path{At: outage.Start, Address: path.Address}, outage.End)) {
 			return outage, true
 		}
 	}
@@ -73,15 +78,6 @@ func findSlowPeriods(subject *checker.Subject) (periods checker.Spans) {
 		periods.Add(checker.Span{Start: slow.Start, End: slow.End + maxSilence})
 	}
 	return periods
-}
-
-// subtractFaults returns wait without the Aftermath of every fault's start, since a participant's node is unknown until its first packet.
-func subtractFaults(wait checker.Span, faults []checker.Fault) (remaining checker.Spans) {
-	remaining.Add(wait)
-	for _, fault := range faults {
-		remaining = remaining.Subtract(checker.Spans{{Start: fault.At, End: fault.At + checker.Aftermath}})
-	}
-	return remaining
 }
 
 func listOutages(record *checker.Record) []checker.Span {

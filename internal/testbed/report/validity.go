@@ -75,6 +75,9 @@ func findJoinOutages(run *checker.Run) (outages checker.Spans) {
 			continue
 		}
 		outages.Add(checker.Span{Start: fault.At, End: fault.At + faultJoinDelay})
+		if fault.RoomIndexes != nil {
+			continue // An existing cluster's faults name no process.
+		}
 		for role, outageCount := range map[string]int{"store": cluster.GetStoreCount()/2 + 1, "gateway": cluster.Gateways, "sfu": cluster.SFUNodes} {
 			if failedCount, recoverAt := countFailedProcesses(run.Faults, role, fault.At); failedCount >= outageCount {
 				outages.Add(checker.Span{Start: fault.At, End: recoverAt + outageJoinDelay})
