@@ -130,7 +130,11 @@ func (r *Room) requestChange(cause reason, start func() bool) (hasStarted bool) 
 		history = &r.changes.attempts
 		isCoolingDown = history.isCoolingDown(now, attemptCooldown) || r.changes.moves.isCoolingDown(now, rule.cooldown)
 	}
-	if now.Sub(period.startTime) < rule.holdTime || isCoolingDown || !p.canAfford(cause) || !start() {
+	if now.Sub(period.startTime) < rule.holdTime || isCoolingDown || !p.canAfford(cause) {
+		return false
+	}
+	// A detached client would lose a standby that it knows, and not learn of the new one.
+	if !rule.addsProtection && r.Media.HasDetachedClient() || !start() {
 		return false
 	}
 	*history, *period = changeHistory{history.getCount(now) + 1, now}, requestPeriod{}

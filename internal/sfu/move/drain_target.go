@@ -20,7 +20,7 @@ const (
 // might not. A node that must exit does so for maxPostponement, and one that keeps running without a limit.
 func (r *Room) isMovePostponed(target *replication.Link) bool {
 	p, d := r.planner, r.planner.drain
-	if d == nil || len(d.callbacks) > 0 && p.Loop.Now().Sub(d.startTime) >= maxPostponement {
+	if d == nil || d.isExitDue() {
 		return false
 	}
 	hasMedia := !p.MediaPath.IsSilent() && r.Media.HasClientKnownTo(target)
@@ -29,6 +29,20 @@ func (r *Room) isMovePostponed(target *replication.Link) bool {
 		return false
 	}
 	return target.Peer.Load.AcknowledgementAge > MaxAcknowledgementAge || !p.Peers.CanReachAnyClient(target.Address)
+}
+
+// wouldStrandClient reports whether a move to target would end the media of a client that cannot be told of it, although
+// this node can go on forwarding. It cannot if it must exit, or has a fault that may also be why the client was not told.
+func (r *Room) wouldStrandClient(target *replication.Link) bool {
+	p := r.planner
+	isForced := r.move != nil && r.move.trial != nil ||
+		p.drain != nil && (p.drain.isExitDue() || p.MediaPath.HasFault() || p.IsUnserved() || p.Store.IsIsolated())
+	return !isForced && r.Media.HasClientUnknownTo(target)
+}
+
+// isExitDue reports whether the process must exit, and can postpone no further move.
+func (d *drain) isExitDue() bool {
+	return len(d.callbacks) > 0 && d.planner.Loop.Now().Sub(d.startTime) >= maxPostponement
 }
 
 // isOptionalMovePostponed reports whether a move for capacity waits, because this node carries the room's media and

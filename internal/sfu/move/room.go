@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// protectionTimeout is how long a move waits for every client to be protected. The rest rejoin.
+	// protectionTimeout is how long a move waits for every client to be protected. Those that know of the target then rejoin.
 	protectionTimeout = replication.ProtectionTimeout
 	// abortTimeout ends a move that has not completed, and lets its waiting joins proceed.
 	abortTimeout = protectionTimeout + time.Second
@@ -138,7 +138,7 @@ func (r *Room) Advance() {
 	if link != r.move.target && age < protectionTimeout && !r.Media.IsReadyToMove(link) {
 		return
 	}
-	if r.move.target == nil && (r.isMovePostponed(link) || r.move.isOptional && r.isOptionalMovePostponed(link)) {
+	if r.move.target == nil && (r.wouldStrandClient(link) || r.isMovePostponed(link) || r.move.isOptional && r.isOptionalMovePostponed(link)) {
 		r.abortMove()
 		return
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // RetirementTimeout bounds how long a working standby is kept for a client that
-// only it can reach. It outlasts a client's change of gateway.
+// knows of the other standby, and does not reach it.
 const RetirementTimeout = 10 * time.Second
 
 // CheckStandbys appoints standbys for the vacant ranks, and in place of dispensable ones.
@@ -132,7 +132,7 @@ func (l *Link) retire() {
 }
 
 // isCoveredBy reports whether one of others has the data messages, and can reach every client that this standby can.
-// After RetirementTimeout any live one suffices. One that has failed to reach any client of this node covers only a
+// After RetirementTimeout, a live one suffices if those clients know of it. One that has failed to reach any client of this node covers only a
 // standby that drains, or reaches none either.
 func (l *Link) isCoveredBy(others []*Link) bool {
 	isOverdue := l.IsRetiring() && l.group.loop.Now().Sub(l.retirementTime) > RetirementTimeout
@@ -140,9 +140,9 @@ func (l *Link) isCoveredBy(others []*Link) bool {
 		if !l.Peer.Load.IsDraining && l.hasBetterPathThan(other.Address) {
 			return false
 		}
-		return other.IsLive() && (isOverdue || other.HasHistory() && !l.group.hasMember(func(member *wire.MemberState) bool {
-			return l.CanReach(member) && !other.CanReach(member)
-		}))
+		return other.IsLive() && (isOverdue || other.HasHistory()) && !l.group.hasMember(func(member *wire.MemberState) bool {
+			return l.CanReach(member) && !other.CanReach(member) && (!isOverdue || !other.IsKnownTo(member))
+		})
 	})
 }
 

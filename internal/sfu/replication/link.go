@@ -121,6 +121,11 @@ func (l *Link) CanReach(member *wire.MemberState) bool {
 	return path != nil && path.IsChecked && path.Key.SessionID == member.Session.ID
 }
 
+// IsKnownTo reports whether the client of member has reached the standby, or has answered an offer that lists it.
+func (l *Link) IsKnownTo(member *wire.MemberState) bool {
+	return l.CanReach(member) || slices.Contains(member.Session.StandbyEpochs, l.Epoch) && member.Session.ICE.RemoteUsername != ""
+}
+
 // HasChecked reports whether that path is of the session's newest generation.
 func (l *Link) HasChecked(member *wire.MemberState) bool {
 	return l.CanReach(member) && l.paths[member.Record.ID].Generation == member.Session.ICE.Generation

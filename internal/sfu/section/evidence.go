@@ -85,10 +85,17 @@ func (s *Section) IsCoveredBy(link *replication.Link) bool {
 
 // HasClientKnownTo reports whether some member is connected, and has answered an offer that lists the standby.
 func (s *Section) HasClientKnownTo(link *replication.Link) bool {
-	return s.hasMember(func(m *Member) bool {
-		return m.IsConnected() &&
-			(link.CanReach(m.state) || m.getSession().IsListed(link.Epoch) && m.state.Session.ICE.RemoteUsername != "")
-	})
+	return s.hasMember(func(m *Member) bool { return m.IsConnected() && link.IsKnownTo(m.state) })
+}
+
+// HasClientUnknownTo reports whether some connected member has not learnt of the standby, and so could not follow a move to it.
+func (s *Section) HasClientUnknownTo(link *replication.Link) bool {
+	return s.hasMember(func(m *Member) bool { return m.IsConnected() && !link.IsKnownTo(m.state) })
+}
+
+// HasDetachedClient reports whether some connected member has no signalling, and so could not learn of a new standby.
+func (s *Section) HasDetachedClient() bool {
+	return s.hasMember(func(m *Member) bool { return m.IsConnected() && !m.isAttached() })
 }
 
 // ClientSurvey is the result of SurveyClients.
