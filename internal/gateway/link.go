@@ -36,6 +36,8 @@ type nodeLink struct {
 	gateway     *Gateway
 	peer        *liveness.Peer
 	incarnation uint64
+	// region is that of the node's record, or empty.
+	region string
 	routes      sorted.Map[string, *route]
 	// isDown is the state that routes were last told.
 	isDown bool
@@ -68,10 +70,19 @@ func (g *Gateway) openLink(address string) *nodeLink {
 	if link == nil {
 		link = &nodeLink{gateway: g, peer: g.monitor.Watch(address, heartbeatInterval, g.allocateID())}
 		link.roomVersions, link.snapshots = map[string]uint64{}, map[string]*wire.Snapshot{}
+		link.region = g.getNodeRegion(address)
 		g.links.Put(address, link)
-		g.linkList = g.links.ListValues()
+		g.indexLinks()
 	}
 	return link
+}
+
+// indexLinks follows each change of the links or of the registry, so that a lookup of a room reads neither.
+func (g *Gateway) indexLinks() {
+	g.linkList, g.regions.links = g.links.ListValues(), map[string][]*nodeLink{}
+	for _, link := range g.linkList {
+		g.regions.links[link.region] = append(g.regions.links[link.region], link)
+	}
 }
 
 func (g *Gateway) handleRegistryChange(updated []*registry.Node) {
@@ -80,6 +91,10 @@ func (g *Gateway) handleRegistryChange(updated []*registry.Node) {
 	}
 	g.rememberNodes(updated)
 	g.updateRegions()
+	for _, link := range g.linkList {
+		link.region = g.getNodeRegion(link.peer.Address)
+	}
+	g.indexLinks()
 	for _, node := range updated {
 		if link := g.links.Get(node.Address); link == nil {
 			g.unlinked = append(g.unlinked, node.Address)
@@ -197,7 +212,7 @@ func (l *nodeLink) removeIfDead() {
 		l.recordDeparture()
 		g.monitor.Unwatch(l.peer.Address)
 		g.links.Delete(l.peer.Address)
-		g.linkList = g.links.ListValues()
+		g.indexLinks()
 	case node != nil && l.peer.GetDelay() > time.Duration(l.unregisterCount+1)*unregisterDelay:
 		l.unregisterCount++
 		// A failure needs no handling: the next attempt is one unregisterDelay later.

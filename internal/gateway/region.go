@@ -20,6 +20,8 @@ type regionMap struct {
 	distances *placement.Distances
 	// names are the regions of the registry's records, so they include a lost region.
 	names []string
+	// links holds the links of each region, in address order.
+	links map[string][]*nodeLink
 	// problem describes the settings that contradict each other, or is empty.
 	problem string
 }
@@ -71,11 +73,11 @@ func (g *Gateway) getMemberRegion(claimedRegion string) string {
 func (r *route) chooseNearestNode(excluded []*nodeLink, sizeHint int) *nodeLink {
 	g := r.gateway
 	for _, region := range g.regions.distances.SortByDistance(cmp.Or(r.region, g.getMemberRegion("")), g.regions.names) {
-		isOutside := func(link *nodeLink) bool { return g.getNodeRegion(link.peer.Address) != region }
+		isOutside := func(link *nodeLink) bool { return link.region != region }
 		if len(slices.DeleteFunc(slices.Clone(r.refusingLinks), isOutside)) >= maxRegionRefusalCount {
 			continue
 		}
-		link := g.chooseNode(slices.DeleteFunc(slices.Clone(g.linkList), isOutside), excluded, sizeHint)
+		link := g.chooseNode(g.regions.links[region], excluded, sizeHint)
 		if link != nil && link.describeCandidate(sizeHint).CanServe() {
 			return link
 		}
@@ -94,12 +96,12 @@ func (g *Gateway) isRegionCutOff() bool {
 	if len(g.regions.names) < 2 {
 		return false
 	}
-	hasLostStore := false
+	hasLostStore, ownRegion := false, g.getMemberRegion("")
 	for _, link := range g.linkList {
 		load := &link.peer.Load
 		switch {
 		case link.isDown:
-		case g.getNodeRegion(link.peer.Address) != g.getMemberRegion(""), load.StoreReplyAge != 0 && load.StoreReplyAge < isolationTimeout:
+		case link.region != ownRegion, load.StoreReplyAge != 0 && load.StoreReplyAge < isolationTimeout:
 			return false
 		default:
 			hasLostStore = hasLostStore || load.IsStoreUnreachable

@@ -94,11 +94,14 @@ func (p *Process) CheckPublicCertificate() error {
 	return nil
 }
 
-// ServeHTTP serves handler at address, the value of key, until the server is closed. tlsConfig may be nil.
-func (p *Process) ServeHTTP(key, address string, tlsConfig *tls.Config, handler http.Handler) (*http.Server, error) {
+// ServeHTTP serves handler at address, the value of key, until the server is closed. tlsConfig and pacing may be nil.
+func (p *Process) ServeHTTP(key, address string, tlsConfig *tls.Config, pacing *tcp.Pacing, handler http.Handler) (*http.Server, error) {
 	listener, err := tcp.Listen(address)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", key, err)
+	}
+	if pacing != nil {
+		listener = tcp.PaceListener(listener, *pacing)
 	}
 	if tlsConfig != nil {
 		listener = tls.NewListener(listener, tlsConfig)
@@ -118,7 +121,7 @@ func (p *Process) ServeHTTP(key, address string, tlsConfig *tls.Config, handler 
 
 // ServeMonitoring serves the monitoring port. source supplies the role's part of the status.
 func (p *Process) ServeMonitoring(address string, source monitoring.Source) (*http.Server, error) {
-	return p.ServeHTTP(string(p.Role)+".monitoring_listen", address, nil, monitoring.NewHandler(p.Role, func(ctx context.Context) (monitoring.Status, error) {
+	return p.ServeHTTP(string(p.Role)+".monitoring_listen", address, nil, nil, monitoring.NewHandler(p.Role, func(ctx context.Context) (monitoring.Status, error) {
 		status, err := source(ctx)
 		status.Name, status.Role, status.Zone, status.CPUTime = p.Config.Node.Name, p.Role, p.Config.Node.Zone, readCPUTime()
 		status.Region = p.Config.Node.Region

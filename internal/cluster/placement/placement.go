@@ -38,18 +38,13 @@ func (c Candidate) CanServe() bool {
 // or -1 if none is eligible. It keeps looking while every node seen is stale, full or degraded.
 func ChooseOwner(random *rand.Rand, count int, getCandidate func(index int) (candidate Candidate, isEligible bool)) int {
 	bestIndex, bestScore, seenCount := -1, 0.0, 0
-	// swapped holds the moved elements of a Fisher-Yates shuffle of the indexes.
-	swapped := map[int]int{}
-	getElement := func(position int) int {
-		if element, isSwapped := swapped[position]; isSwapped {
-			return element
-		}
-		return position
-	}
+	// offsets holds each element of a Fisher-Yates shuffle of the indexes, minus its position.
+	offsets := make([]int32, count)
+	getElement := func(position int) int { return position + int(offsets[position]) }
 	for position := 0; position < count && (seenCount < sampleCount || bestScore >= penalty); position++ {
 		drawn := position + random.IntN(count-position)
 		index := getElement(drawn)
-		swapped[drawn] = getElement(position)
+		offsets[drawn] = int32(getElement(position) - drawn)
 		candidate, isEligible := getCandidate(index)
 		if !isEligible {
 			continue

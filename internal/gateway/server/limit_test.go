@@ -22,9 +22,12 @@ func TestConnectionLimitLeavesOpenFilesForTheMembersOfAFailedGateway(t *testing.
 	t.Cleanup(func() { setOpenFileLimit(t, original) })
 
 	for maxConnections, expected := range map[int]int{74: 74, 75: 75, 76: 75, 50_000: 75} {
-		actual, err := getConnectionLimit(maxConnections, slog.New(slog.DiscardHandler))
+		actual, maxOpenCount, err := getConnectionLimits(maxConnections, slog.New(slog.DiscardHandler))
 		if err != nil || actual != expected {
 			t.Errorf("maxConnections %d gives limit %d and error %v, expected %d", maxConnections, actual, err, expected)
+		}
+		if maxOpenCount != 175 {
+			t.Errorf("maxOpenCount is %d, expected 175", maxOpenCount)
 		}
 	}
 }

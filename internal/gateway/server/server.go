@@ -12,13 +12,14 @@ import (
 	"github.com/curvato/steadycall/internal/ops/monitoring"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/role"
+	"github.com/curvato/steadycall/internal/transport/tcp"
 	"github.com/curvato/steadycall/protocol"
 )
 
 // Run runs the gateway role until ctx ends. Its clients then resume at another gateway.
 func Run(ctx context.Context, process *role.Process) error {
 	settings := &process.Config.Gateway
-	maxConnections, err := getConnectionLimit(settings.MaxConnections, process.Logger)
+	maxConnections, maxOpenCount, err := getConnectionLimits(settings.MaxConnections, process.Logger)
 	if err != nil {
 		return err
 	}
@@ -66,7 +67,8 @@ func Run(ctx context.Context, process *role.Process) error {
 		},
 	})
 	monitoring.AddProbes(routes, getStatus)
-	public, err := process.ServeHTTP("gateway.listen", settings.Listen, process.PublicTLS, routes)
+	pacing := &tcp.Pacing{MaxOpenCount: maxOpenCount, Post: peer.Runner.Post}
+	public, err := process.ServeHTTP("gateway.listen", settings.Listen, process.PublicTLS, pacing, routes)
 	if err != nil {
 		return err
 	}

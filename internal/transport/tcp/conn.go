@@ -23,6 +23,8 @@ type Conn struct {
 	socket  *net.TCPConn
 	raw     syscall.RawConn
 	backlog backlog
+	// handleClose, if it is set, follows each Close.
+	handleClose func()
 }
 
 // Dial connects to address, without TCP keepalives: each protocol above has its own timeouts.
@@ -57,6 +59,14 @@ func newConn(connection net.Conn) *Conn {
 	socket := connection.(*net.TCPConn)
 	raw, _ := socket.SyscallConn() // It fails only for the zero value.
 	return &Conn{Conn: socket, socket: socket, raw: raw}
+}
+
+// Close implements net.Conn.
+func (c *Conn) Close() error {
+	if c.handleClose != nil {
+		defer c.handleClose()
+	}
+	return c.socket.Close()
 }
 
 // CloseWrite lets an HTTP server deliver a response before it closes a connection with unread input.
