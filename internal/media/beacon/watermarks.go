@@ -24,13 +24,6 @@ const maxCaptureError = 300 * time.Millisecond
 // MaxSpeechError is the same for speech, which may have queued behind such frames, less the client's own margin.
 const MaxSpeechError = 200 * time.Millisecond
 
-// A sender's absence is proven only by a node that has received packets for minAbsenceInput, which covers
-// the interval of its checks, and only until absenceInputLag before the latest, which covers their round trip.
-const minAbsenceInput, absenceInputLag = 100 * time.Millisecond, 200 * time.Millisecond
-
-// maxTakeoverTime is the longest time from a failure to the next term. After a longer one the client has rejoined for audio.
-const maxTakeoverTime = 900 * time.Millisecond
-
 // A failure may cost the end of an utterance, and a second one the start of the next, and the two gaps add up. So for
 // lostSpeechPeriod after an interruption, a receiver that has been sent no speech since is assumed to have lost
 // maxLostSpeech. Higher values cover more such pairs, and make more weak links rejoin after a single failure.
@@ -91,13 +84,8 @@ type Sender struct {
 	IsInherited bool
 	// HasOwnOutage means that the member is absent through its own link. That costs the others at most one rejoin.
 	HasOwnOutage bool
-	// IsUnresponsive means that the member is attached to this node, and answers no check on a path that had worked.
-	// A failure may have begun that outage, so it holds the watermarks, but only until a rejoin.
-	IsUnresponsive bool
 	// ConnectTime is when a member that joined this owner first connected, or 0. No media from before it is expected.
 	ConnectTime eventloop.Time
-	// AbsenceTime is until when that link is known to have been out, or 0. It spares them that rejoin.
-	AbsenceTime eventloop.Time
 }
 
 // Evidence is what the forwarding path knows about one receiver. Its times are capture times on the node's clock.
@@ -124,15 +112,10 @@ type Evidence struct {
 	SpeechLimit eventloop.Time
 	// SilenceTime is until when every other open microphone has been heard, or 0 while one of them speaks.
 	SilenceTime eventloop.Time
-	// ExcusedSilenceTime is the same if each microphone counts as heard until its Sender.AbsenceTime.
-	ExcusedSilenceTime eventloop.Time
 	// RosterTime is Proof.UnmovedRosterTime, or until when all of Proof.Members have been heard if that is earlier.
 	RosterTime eventloop.Time
 	// PictureTime is the oldest of the expected tiles' latest frames sent to the receiver.
 	PictureTime eventloop.Time
-	// AbsenceTime is the earliest Sender.AbsenceTime that is later than its tile's latest frame, or 0.
-	// ExcusedPictureTime is PictureTime without those tiles.
-	AbsenceTime, ExcusedPictureTime eventloop.Time
 	// ListedTime is the oldest latest frame of the tiles that the beacon lists. The video watermark does not pass it.
 	ListedTime eventloop.Time
 	// IsVideoStopped means that every tile is paused for the downlink, and that the client has not rejoined for that.
@@ -144,10 +127,6 @@ type Watermarks struct {
 	Audio, Video eventloop.Time
 	// LostSpeech adds to the age of Audio, as far as that rests on silence.
 	LostSpeech time.Duration
-	// provenAudio and provenVideo do not rest on a sender's absence. Only they let a term confirm a watermark, since that sender may return.
-	provenAudio, provenVideo eventloop.Time
-	// resumeTime is when the tiles of the other senders first had pictures of the present term.
-	resumeTime eventloop.Time
 	// listTime rises only in a term that has lasted for videoDeadline, in which a sender's freeze or a pause should
 	// make nobody rejoin.
 	listTime eventloop.Time
@@ -200,20 +179,18 @@ func (w *Watermarks) Raise(evidence *Evidence, proof *Proof) Term {
 		// It may have been captured before the failure that started the term.
 		speechTime = min(speechTime, term.Start-1)
 	}
-	w.provenAudio = max(w.provenAudio, rejoinTime, speechTime, min(evidence.SilenceTime, rosterTime))
+	w.Audio = max(w.Audio, rejoinTime, speechTime, min(evidence.SilenceTime, rosterTime))
 	w.microphones = max(w.microphones, rejoinTime, evidence.MicrophonesTime)
 	if w.microphones >= term.Start {
-		w.provenAudio = term.confirm(w.provenAudio)
+		w.Audio = term.confirm(w.Audio)
 	}
-	video := max(w.provenVideo, rejoinTime, min(evidence.PictureTime, delivery.End).Add(-maxCaptureError))
+	video := max(w.Video, rejoinTime, min(evidence.PictureTime, delivery.End).Add(-maxCaptureError))
 	videoStart := max(term.Start, evidence.SectionRestartTime)
 	// A node that loses few packets looks like a slow link to each receiver, and may never end its term.
 	if !evidence.IsVideoStopped {
 		video = Term{videoStart, term.End.Add(-videoTermLag)}.confirm(video)
 	}
-	w.provenVideo = max(w.provenVideo, rejoinTime, min(video, evidence.ListedTime))
-	w.Audio, w.Video = max(w.Audio, w.provenAudio), max(w.Video, w.provenVideo)
-	w.excuseAbsences(evidence, term, rosterTime)
+	w.Video = max(w.Video, rejoinTime, min(video, evidence.ListedTime))
 	w.LostSpeech = 0
 	if start := evidence.Term.Start; max(evidence.SpeechTime, evidence.RejoinTime) < start && w.Audio.Sub(start) < lostSpeechPeriod {
 		w.LostSpeech = min(maxLostSpeech, w.Audio.Sub(speechTime))
@@ -222,31 +199,6 @@ func (w *Watermarks) Raise(evidence *Evidence, proof *Proof) Term {
 		w.listTime = max(w.listTime, term.End.Add(-videoTermLag))
 	}
 	return term
-}
-
-// excuseAbsences raises the watermarks while senders are offline.
-func (w *Watermarks) excuseAbsences(evidence *Evidence, term Term, rosterTime eventloop.Time) {
-	// The lack of a sender's packets proves something only while this node's own network works.
-	input := evidence.Term
-	if input.End.Sub(input.Start) < minAbsenceInput {
-		return
-	}
-	network := Term{evidence.DeliveryTerm.Start, min(evidence.DeliveryTerm.End, input.End.Add(-absenceInputLag))}
-	if audio := min(evidence.ExcusedSilenceTime, network.End); audio >= network.Start {
-		w.Audio = max(w.Audio, min(audio, rosterTime))
-	}
-	pictureTime := min(evidence.ExcusedPictureTime, term.End)
-	if w.resumeTime < term.Start {
-		if pictureTime < term.Start {
-			return
-		}
-		w.resumeTime = term.End
-	}
-	if absenceTime := min(evidence.AbsenceTime, network.End); absenceTime >= term.Start {
-		// A tile that returns has what the other tiles have left of the deadline.
-		usedDuration := w.resumeTime.Sub(term.Start) + maxTakeoverTime
-		w.Video = max(w.Video, min(pictureTime.Add(-maxCaptureError), evidence.ListedTime, absenceTime.Add(-usedDuration)))
-	}
 }
 
 // GetListTime returns the capture time after which a frame that was sent makes the beacon list its tile.

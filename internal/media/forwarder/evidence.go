@@ -35,8 +35,7 @@ type roomEvidence struct {
 	// The other fields are a cache, as of updateTime.
 	updateTime eventloop.Time
 	term       beacon.Term
-	// excusedSilences counts each microphone as silent until its Sender.AbsenceTime.
-	silences, excusedSilences oldestSilences
+	silences   oldestSilences
 	// microphonesTime and rosterTime are those of beacon.Evidence.
 	microphonesTime, rosterTime eventloop.Time
 }
@@ -130,7 +129,6 @@ func (e *roomEvidence) refreshCache(now eventloop.Time) {
 		e.rosterTime = min(e.rosterTime, e.getInput(id).Time)
 	}
 	e.silences = oldestSilences{{Time: now}, {Time: now}}
-	e.excusedSilences = e.silences
 	e.microphonesTime = now
 	for _, sender := range e.proof.Senders {
 		if !sender.Publishing.Microphone {
@@ -150,8 +148,6 @@ func (e *roomEvidence) refreshCache(now eventloop.Time) {
 			input.Time = min(input.Time, engine.egress.Delivery.GetTerm(now).End)
 		}
 		e.silences.addInput(input)
-		input.Time = max(input.Time, sender.AbsenceTime)
-		e.excusedSilences.addInput(input)
 	}
 	e.room.sections.refreshCache(now)
 }

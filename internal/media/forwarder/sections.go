@@ -45,9 +45,9 @@ type sectionSet struct {
 	heardTime eventloop.Time
 
 	// The other fields are a cache for the beacons, whose beacon.Evidence has the same.
-	restartTime, speechLimit        eventloop.Time
-	provenTimes                     []eventloop.Time
-	silenceTime, excusedSilenceTime eventloop.Time
+	restartTime, speechLimit eventloop.Time
+	provenTimes              []eventloop.Time
+	silenceTime              eventloop.Time
 }
 
 type otherSection struct {
@@ -178,7 +178,6 @@ func (s *sectionSet) sendReport(now eventloop.Time) {
 		}
 		rosterTime := max(e.proof.Roster.End, e.rosterTime)
 		report.SilenceTime = min(e.silences[0].Time, rosterTime)
-		report.ExcusedSilenceTime = min(e.excusedSilences[0].Time, rosterTime)
 	}
 	s.bridge.SendReport(report)
 }
@@ -200,7 +199,7 @@ func (s *sectionSet) handleReport(report *relay.SectionReport) {
 }
 
 func (s *sectionSet) refreshCache(now eventloop.Time) {
-	s.provenTimes, s.silenceTime, s.excusedSilenceTime, s.speechLimit = s.provenTimes[:0], now, now, 0
+	s.provenTimes, s.silenceTime, s.speechLimit = s.provenTimes[:0], now, 0
 	for index := range s.others {
 		section := &s.others[index]
 		if !section.HasSenders {
@@ -211,13 +210,12 @@ func (s *sectionSet) refreshCache(now eventloop.Time) {
 			s.restartTime = max(s.restartTime, section.restartTime)
 		}
 		limit := section.reportTime
-		if wasSilent := limit.Sub(section.report.ExcusedSilenceTime) < silentSectionTimeout; wasSilent || section.report == (relay.Report{}) {
+		if wasSilent := limit.Sub(section.report.SilenceTime) < silentSectionTimeout; wasSilent || section.report == (relay.Report{}) {
 			limit = limit.Add(silentSectionTimeout)
 		}
 		s.speechLimit = min(cmp.Or(s.speechLimit, limit), limit)
 		s.provenTimes = append(s.provenTimes, section.provenTime)
 		s.silenceTime = min(s.silenceTime, section.report.SilenceTime)
-		s.excusedSilenceTime = min(s.excusedSilenceTime, section.report.ExcusedSilenceTime)
 	}
 }
 

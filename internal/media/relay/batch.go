@@ -58,9 +58,9 @@ type MemberInput struct {
 type Report struct {
 	// Term is the period in which the section's owner has received all its senders.
 	Term beacon.Term
-	// SilenceTime and ExcusedSilenceTime are those of beacon.Evidence, for the section's microphones.
-	SilenceTime, ExcusedSilenceTime eventloop.Time
-	Dominant                        protocol.MemberID
+	// SilenceTime is that of beacon.Evidence, for the section's microphones.
+	SilenceTime eventloop.Time
+	Dominant    protocol.MemberID
 	// HasRecorder means that the section has a receiver of activity reports.
 	HasRecorder bool
 }

@@ -71,9 +71,7 @@ func (m *message) code(c *coding.Coder) {
 	switch m.kind {
 	case kindReport:
 		report := &m.report
-		for _, instant := range [...]*eventloop.Time{
-			&report.Term.Start, &report.Term.End, &report.SilenceTime, &report.ExcusedSilenceTime,
-		} {
+		for _, instant := range [...]*eventloop.Time{&report.Term.Start, &report.Term.End, &report.SilenceTime} {
 			c.CodeTime(instant)
 		}
 		coding.CodeInteger(c, &report.Dominant)

@@ -162,10 +162,6 @@ func (n *Node) HandleEvent(event mediaplane.Event) {
 			room.media.HandleSpeakers(event.Speakers)
 			room.sections.RunTick()
 		}
-	case mediaplane.AbsenceProbed:
-		if m := n.getSessionMember(event.Key); m != nil {
-			m.HandleAbsenceProbe(event)
-		}
 	case mediaplane.StrayAudio:
 		n.relayStrayAudio(event)
 	case mediaplane.RelayProbeReceived:

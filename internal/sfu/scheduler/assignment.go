@@ -90,8 +90,6 @@ func (p *Pool) SendCommand(command mediaplane.Command) {
 		p.updateRoom(command.Key.Room, func(t *assignedRoom) { t.removeMember(command.Key.MemberID) })
 	case mediaplane.MeasurePath:
 		p.sendToMember(command.Key, command)
-	case mediaplane.ProbeAbsence:
-		p.sendToMember(command.Key, command)
 	case mediaplane.StrayAudio:
 		p.sendToMember(command.Key, command)
 	case mediaplane.QueryStats:

@@ -39,7 +39,6 @@ type Member struct {
 	attempt detector.ConnectionAttempt
 	// standbyOnlyTime is since when IsRestartCheckedOnlyByStandby has held, or 0.
 	standbyOnlyTime eventloop.Time
-	absence         absenceProof
 	redirection     redirection
 	// stalledSessionTime is the start of its latest session that was replaced in a stalled handshake, or 0.
 	stalledSessionTime eventloop.Time

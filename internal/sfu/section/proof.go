@@ -80,7 +80,6 @@ func (s *Section) UpdateBeaconProof() {
 	s.sendBeaconProof(func(m *Member) {
 		m.detectOwnOutage()
 		m.replaceSessionIfRestartFailed()
-		m.probeAbsence()
 	})
 	s.requestStoreProof()
 }
@@ -141,7 +140,7 @@ func (m *Member) appendSender(senders []beacon.Sender) []beacon.Sender {
 	}
 	sender := beacon.Sender{
 		MemberID: m.state.Record.ID, Publishing: publishing, IsInherited: !m.entry.HasJoinedThisOwner(),
-		HasOwnOutage: m.hasOwnOutage(), AbsenceTime: m.absence.provenTime, IsUnresponsive: m.absence.isUnresponsive,
+		HasOwnOutage: m.hasOwnOutage(),
 	}
 	if !sender.IsInherited {
 		sender.ConnectTime = m.negotiator.GetConnectTime()
@@ -152,7 +151,7 @@ func (m *Member) appendSender(senders []beacon.Sender) []beacon.Sender {
 // getExpectedSources returns the sources for whose silence a proof must account.
 func (m *Member) getExpectedSources() protocol.Publishing {
 	publishing := m.state.GetEffectiveRecord().Publishing
-	if publishing == (protocol.Publishing{}) || !m.state.Record.Rights.CanPublish || !m.isMediaExpected() && !m.isReturnAwaited() {
+	if publishing == (protocol.Publishing{}) || !m.state.Record.Rights.CanPublish || !m.isMediaExpected() {
 		return protocol.Publishing{}
 	}
 	return publishing

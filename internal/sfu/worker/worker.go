@@ -148,8 +148,6 @@ func (w *Worker) HandleCommand(command mediaplane.Command) {
 		}
 	case mediaplane.MeasurePath:
 		w.measurePath(command.Key)
-	case mediaplane.ProbeAbsence:
-		w.probeAbsence(command)
 	case mediaplane.StrayAudio:
 		w.handleStrayAudio(command)
 	case mediaplane.QueryStats:

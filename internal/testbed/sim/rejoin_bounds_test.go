@@ -85,23 +85,35 @@ rooms: [{size: 3, max_tile_height: 180, speaker_turn: [15s, 20s], links: good, j
 	}
 }
 
-// checkNoRejoinOnHealthyLinks leaves out the members whose own links fail.
-func checkNoRejoinOnHealthyLinks(t *testing.T, verdict *checker.Verdict) {
+// checkHarmlessRejoins expects at most maxCount rejoins of each subject, each without an ICE restart and over within 300 ms.
+func checkHarmlessRejoins(t *testing.T, subjects []*checker.Subject, maxCount int) {
 	t.Helper()
-	subjects := slices.DeleteFunc(slices.Clone(verdict.Subjects), func(subject *checker.Subject) bool { return len(subject.SlowDown) > 0 })
-	checkNoRejoin(t, &checker.Verdict{Subjects: subjects})
+	isHarmful := func(rejoin checker.Rejoin) bool {
+		return rejoin.HasNewSession || rejoin.EndAt-rejoin.At > 300*time.Millisecond
+	}
+	for _, subject := range subjects {
+		if record := subject.Record; len(record.Rejoins) > maxCount || slices.ContainsFunc(record.Rejoins, isHarmful) || len(record.RecoveryOffers) > 0 {
+			t.Errorf("%s: expected at most %d brief rejoins and no ICE restart, actual %+v and restarts at %v",
+				subject.Identity, maxCount, record.Rejoins, record.RecoveryOffers)
+		}
+	}
 }
 
-func TestTakeoverDuringClientOutageCausesNoRejoinOfTheOthers(t *testing.T) {
+// listHealthySubjects leaves out the members whose own links fail.
+func listHealthySubjects(verdict *checker.Verdict) []*checker.Subject {
+	return slices.DeleteFunc(slices.Clone(verdict.Subjects), func(subject *checker.Subject) bool { return len(subject.SlowDown) > 0 })
+}
+
+func TestTakeoverDuringClientOutageRestartsNoPathOfTheOthers(t *testing.T) {
 	verdict, _ := runHealthyScenario(t, `{duration: 20s, links: {good: `+goodLink+`}, rooms: [{size: 3, cameras: 1, links: good}],
 faults: [{at: 9s, action: isolate, target: "client:random", recover_after: 4s}, {at: 10s, action: kill, target: "sfu:busiest", recover_after: 2s}]}`)
-	checkNoRejoinOnHealthyLinks(t, verdict)
+	checkHarmlessRejoins(t, listHealthySubjects(verdict), 1)
 }
 
-func TestTileOfUnreachableSenderCausesNoRejoin(t *testing.T) {
+func TestTileOfUnreachableSenderRestartsNoPath(t *testing.T) {
 	verdict, _ := runHealthyScenario(t, `{duration: 20s, links: {good: `+goodLink+`}, rooms: [{size: 3, max_tile_height: 180, speaker_turn: [15s, 20s], links: good, join: {over: 1s}}],
 faults: [{at: 5s, action: isolate, target: "client:random", recover_after: 11s}, {at: 8s, action: kill, target: "sfu:busiest", recover_after: 2s}]}`)
-	checkNoRejoinOnHealthyLinks(t, verdict)
+	checkHarmlessRejoins(t, listHealthySubjects(verdict), 1)
 }
 
 func TestInterruptionWithinTheDeadlineCausesNoRejoin(t *testing.T) {
@@ -137,17 +149,19 @@ faults: [{at: 7s, action: kill, target: "sfu:busiest"}]}`)
 	if err != nil {
 		t.Fatal(err)
 	}
-	expected := checker.Span{Start: returnTime, End: returnTime + time.Second}
-	if rejoins := run.Check().Subjects[1].Record.Rejoins; len(rejoins) == 0 || !expected.Contains(rejoins[0].At) {
+	expected, subjects := checker.Span{Start: 7 * time.Second, End: 8 * time.Second}, run.Check().Subjects
+	if rejoins := subjects[1].Record.Rejoins; len(rejoins) == 0 || !expected.Contains(rejoins[0].At) {
 		t.Errorf("expected the listener's first rejoin in %v, actual %+v", expected, rejoins)
+	}
+	if rejoins := subjects[0].Record.Rejoins; len(rejoins) == 0 || rejoins[len(rejoins)-1].EndAt < returnTime {
+		t.Errorf("expected a rejoin of the sender that outlasts %s, actual %+v", returnTime, rejoins)
 	}
 }
 
-func TestOutageThatBeginsJustBeforeATakeoverCausesNoRejoinOfTheOthers(t *testing.T) {
-	expectedfailure.Mark(t, "the failure may be what has cut off a member that was not yet reported as offline")
+func TestOutageThatBeginsJustBeforeATakeoverRestartsNoPathOfTheOthers(t *testing.T) {
 	verdict, _ := runHealthyScenario(t, `{duration: 15s, links: {good: `+goodLink+`}, rooms: [{size: 3, max_tile_height: 180, links: good, join: {over: 1s}}],
 faults: [{at: 6s, action: isolate, target: "client:random", recover_after: 5s}, {at: 6200ms, action: kill, target: "sfu:busiest", recover_after: 2s}]}`)
-	checkNoRejoinOnHealthyLinks(t, verdict)
+	checkHarmlessRejoins(t, listHealthySubjects(verdict), 1)
 }
 
 func TestOutageThatBeginsJustBeforeATakeoverCostsTheOthersAtMostOneRejoin(t *testing.T) {

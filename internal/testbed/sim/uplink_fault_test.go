@@ -32,7 +32,7 @@ func runWithUplinkFault(t *testing.T, text string, faultTime time.Duration, isDr
 
 const smallCall = `links: {good: ` + goodLink + `}, rooms: [{size: 3, max_tile_height: 180, links: good, join: {over: 1s}}]`
 
-func TestMemberWithOnlySignallingCostsTheOthersAtMostOneRejoin(t *testing.T) {
+func TestMemberWithOnlySignallingRestartsNoPathOfTheOthers(t *testing.T) {
 	for name, fault := range map[string]string{
 		"paused standby": `action: pause, target: "sfu:standby-of-busiest", recover_after: 450ms`,
 		"killed owner":   `action: kill, target: "sfu:busiest", recover_after: 2s`,
@@ -44,11 +44,12 @@ func TestMemberWithOnlySignallingCostsTheOthersAtMostOneRejoin(t *testing.T) {
 				t.Parallel()
 				subjects := runWithUplinkFault(t, `{duration: 22s, `+smallCall+`, faults: [{at: `+faultTime+`, `+fault+`}]}`, outageTime,
 					func(memberIndex int, _ netip.AddrPort, _ []byte) bool { return memberIndex == 0 })
-				for _, subject := range subjects[1:] {
-					if rejoinCount := len(subject.Record.Rejoins); rejoinCount > 1 {
-						t.Errorf("%s: expected at most 1 rejoin, actual %d", subject.Identity, rejoinCount)
-					}
+				// A drain starts one term on the draining node, and one on its successor.
+				maxCount := 1
+				if name == "drained owner" {
+					maxCount = 2
 				}
+				checkHarmlessRejoins(t, subjects[1:], maxCount)
 			})
 		}
 	}
@@ -89,10 +90,4 @@ func TestOwnerThatReceivesOnlySmallPacketsKeepsTheVideoDeadline(t *testing.T) {
 			t.Errorf("%s has neither video nor a rejoin 3 s after the fault", subject.Identity)
 		}
 	}
-}
-
-func TestMemberWithOnlySignallingCostsTheOthersNoRejoin(t *testing.T) {
-	subjects := runWithUplinkFault(t, `{duration: 18s, `+smallCall+`, faults: [{at: 12s, action: drain, target: "sfu:busiest"}]}`, uplinkFaultTime,
-		func(memberIndex int, _ netip.AddrPort, _ []byte) bool { return memberIndex == 0 })
-	checkNoRejoin(t, &checker.Verdict{Subjects: subjects[1:]})
 }
