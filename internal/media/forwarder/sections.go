@@ -61,6 +61,8 @@ type otherSection struct {
 	provenTime eventloop.Time
 	// restartTime is the start of its latest term but the first, or 0.
 	restartTime eventloop.Time
+	// hasWorked means that a term has lasted. The first reports of a new section end before the start of its term.
+	hasWorked bool
 }
 
 // SetSections declares that the room spans nodes, or replaces its topology.
@@ -189,12 +191,17 @@ func (s *sectionSet) handleReport(report *relay.SectionReport) {
 	}
 	if section := s.findSection(report.Index); section != nil {
 		section.report, section.reportTime = report.Report, s.room.engine.worker.Loop.Now()
-		previousEnd := section.term.End
-		section.term.Extend(report.Term.End, maxInputGap)
-		section.term.Start = max(section.term.Start, report.Term.Start)
-		if section.provenTime = max(section.provenTime, section.term.End); previousEnd != 0 && section.term.Start > previousEnd {
-			section.restartTime = section.term.Start
-		}
+		section.extendTerm(report.Term)
+	}
+}
+
+func (s *otherSection) extendTerm(reported beacon.Term) {
+	previousEnd := s.term.End
+	s.hasWorked = s.hasWorked || previousEnd > s.term.Start
+	s.term.Extend(reported.End, maxInputGap)
+	s.term.Start, s.provenTime = max(s.term.Start, reported.Start), max(s.provenTime, s.term.End)
+	if s.hasWorked && s.term.Start > previousEnd {
+		s.restartTime = s.term.Start
 	}
 }
 
