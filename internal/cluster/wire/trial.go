@@ -24,6 +24,8 @@ type Trial struct {
 	Fault Fault
 	// MemberIDs is a sample of the members whose media the fault affects.
 	MemberIDs []protocol.MemberID
+	// IsWidespread means that most clients of several rooms have shown the fault, so several rooms are tried at once.
+	IsWidespread bool
 }
 
 // TrialOutcome is the answer to a Trial.

@@ -63,6 +63,9 @@ type Proof struct {
 	Ownership []Term
 	// Roster is the period in which no other node can have admitted or unmuted a member.
 	Roster Term
+	// LossTime is when the node last began to lose many of its packets. That starts a term of delivery, although some
+	// clients still get runs of them.
+	LossTime eventloop.Time
 	// While a standby is silent, Members lists everyone whom its takeover would move. For as long as they are all
 	// heard, it has not taken the room, and the roster is proven until UnmovedRosterTime. Otherwise that time is 0.
 	Members           []protocol.MemberID

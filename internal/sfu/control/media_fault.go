@@ -51,9 +51,14 @@ func (n *Node) moveFromMediaFault() {
 		if link := r.findHealthyTarget(); link == nil || !n.mediaPath.ShouldMoveTo(link.Peer.Load) {
 			continue
 		}
-		if ids := r.media.ListAffected(fault); len(ids) > 0 {
+		trial := wire.Trial{Fault: fault, MemberIDs: r.media.ListAffected(fault), IsWidespread: n.mediaPath.IsWidespread()}
+		if trial.IsWidespread {
+			// The sessions' loss rates lag, so the lossy ones would be those with weak links.
+			trial.MemberIDs = r.media.ListConnected()
+		}
+		if len(trial.MemberIDs) > 0 {
 			hasAffectedRoom = true
-			r.mover.StartTrial(wire.Trial{Fault: fault, MemberIDs: ids})
+			r.mover.StartTrial(trial)
 		} else {
 			otherRooms = append(otherRooms, r)
 		}

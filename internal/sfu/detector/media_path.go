@@ -60,6 +60,8 @@ type mediaFault struct {
 	// large packet or expiryTime ends that fault.
 	kind      wire.Fault
 	direction forwarder.Direction
+	// isWidespread means that a round has found a loss on most paths, in several rooms.
+	isWidespread bool
 	// canMove means that enough peers have no fault for this node to give up its rooms.
 	canMove bool
 	// isAccepted means that no trial stands against the finding any longer.
@@ -89,6 +91,11 @@ func (p *MediaPath) IsUnreliable() bool { return p.HasFault() || p.loop.Now() < 
 
 // GetFault returns the kind of the fault. It is meaningful only while HasFault.
 func (p *MediaPath) GetFault() wire.Fault { return p.fault.kind }
+
+// IsWidespread reports whether the fault is a loss that most clients of several rooms have shown.
+func (p *MediaPath) IsWidespread() bool {
+	return p.fault.isWidespread && p.fault.kind == wire.FaultLoss
+}
 
 // IsOutOfService reports whether the node takes no rooms for its fault.
 func (p *MediaPath) IsOutOfService() bool { return p.fault.canMove && p.fault.isAccepted }

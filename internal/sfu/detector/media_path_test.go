@@ -3,6 +3,7 @@ package detector_test
 import (
 	"log/slog"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -85,6 +86,41 @@ func TestLossIsAFaultOnlyIfTheStandbyLosesLess(t *testing.T) {
 		path.AdvanceComparison(loss)
 		if path.HasFault() != test.expected {
 			t.Errorf("%s: expected HasFault %t", name, test.expected)
+		}
+	}
+}
+
+func TestOneRoundFindsOnlyALastingLossInSeveralRooms(t *testing.T) {
+	for name, test := range map[string]struct {
+		roomCount, worseCount int
+		finalLostCount        float64
+		expected              bool
+	}{
+		"widespread":     {3, 9, 25, true},
+		"two rooms":      {2, 12, 25, false},
+		"too few paths":  {3, 8, 25, false},
+		"loss has ended": {3, 12, 5, false},
+	} {
+		path, _ := newMediaPath()
+		var targets []detector.PathTarget
+		for index := range 12 {
+			key := mediaplane.SessionKey{Room: mediaplane.RoomKey{Name: strconv.Itoa(index % test.roomCount)}, MemberID: protocol.MemberID(index + 1)}
+			target := detector.PathTarget{Identity: strconv.Itoa(index), Key: key, StandbyKey: key}
+			target.StandbyKey.Room.Epoch = 2
+			targets = append(targets, target)
+		}
+		path.AdvanceComparison(detector.LossObservation{ReportedCount: 100, LostCount: 25})
+		for index, target := range path.StartRound([][]detector.PathTarget{targets}) {
+			result := mediaplane.PathMeasured{Key: target.Key}
+			if index < test.worseCount {
+				result.LostCount = 8
+			}
+			path.HandleMeasurement(result)
+			path.HandleMeasurement(mediaplane.PathMeasured{Key: target.StandbyKey})
+		}
+		path.AdvanceComparison(detector.LossObservation{ReportedCount: 100, LostCount: test.finalLostCount})
+		if path.HasFault() != test.expected || path.IsWidespread() != test.expected {
+			t.Errorf("%s: expected HasFault and IsWidespread to be %t", name, test.expected)
 		}
 	}
 }

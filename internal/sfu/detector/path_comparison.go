@@ -23,6 +23,9 @@ const (
 	// confirmationCount rounds in a row must find a fault. One round can meet a burst of loss,
 	// or the end of a client's outage.
 	confirmationCount = 2
+	// One round suffices if the loss outlasts it, and three quarters of its paths are worse, among them minDecisiveCount
+	// in minDecisiveRoomCount rooms. After a second round, video could not return within 5 s of the first rejoins.
+	minDecisiveCount, minDecisiveRoomCount = 6, 3
 	// roundTimeout allows for the standbys' reports, and roundInterval is the pause after a
 	// round that needs no confirmation.
 	roundTimeout  = mediaplane.PathMeasurementDuration + 1500*time.Millisecond
@@ -40,6 +43,9 @@ type pathComparison struct {
 	// samples are those of the running round, which ends at dueTime. Otherwise the next may start then.
 	samples []*pathSample
 	dueTime eventloop.Time
+	// lossTime is when the loss last became suspicious, and hasLoss means that it still is.
+	lossTime eventloop.Time
+	hasLoss  bool
 	// faultCount counts the latest rounds in a row that have found a fault, and clearCount all others.
 	faultCount, clearCount int
 }
@@ -91,6 +97,11 @@ func (p *MediaPath) AdvanceComparison(loss LossObservation) Round {
 	if isSuspected := p.HasFault() || p.hasLostRoomsInSilence(); isSuspected != c.isSuspected {
 		c.samples, c.faultCount, c.isSuspected = nil, 0, isSuspected
 	}
+	hadLoss := c.hasLoss
+	if c.hasLoss = loss.LostCount > max(MinSuspiciousLoss*loss.ReportedCount, minLostCount); c.hasLoss && !hadLoss &&
+		loss.Clients.ClientCount >= minDecisiveCount {
+		c.lossTime = now
+	}
 	if len(c.samples) > 0 && (now >= c.dueTime || !slices.ContainsFunc(c.samples, (*pathSample).isPending)) {
 		p.finishRound()
 	}
@@ -99,13 +110,16 @@ func (p *MediaPath) AdvanceComparison(loss LossObservation) Round {
 		return NoRound
 	case c.isSuspected:
 		return StandbyRound
-	case loss.LostCount > max(MinSuspiciousLoss*loss.ReportedCount, minLostCount) || loss.Clients.areMostLossy():
+	case c.hasLoss || loss.Clients.areMostLossy():
 		return OwnerRound
 	default:
 		c.faultCount = 0
 		return NoRound
 	}
 }
+
+// GetLossTime returns when the node last began to lose a suspicious share of all that it sends, or 0.
+func (p *MediaPath) GetLossTime() eventloop.Time { return p.comparison.lossTime }
 
 // GetStandbyIndex returns which of a room's standbyCount standbys the next OwnerRound uses.
 // They take turns, since one may have the same fault.
@@ -168,10 +182,10 @@ func (l *ClientLosses) areMostLossy() bool {
 func (p *MediaPath) finishRound() {
 	c, now := &p.comparison, p.loop.Now()
 	samples := slices.DeleteFunc(c.samples, (*pathSample).isPending)
-	worseIdentities, worseCount, silentCount := map[string]bool{}, 0, 0
+	worseIdentities, worseRooms, worseCount, silentCount := map[string]bool{}, map[string]bool{}, 0, 0
 	for _, sample := range samples {
 		if sample.lostCount >= 2*sample.otherLostCount+minExcessLoss {
-			worseIdentities[sample.identity] = true
+			worseIdentities[sample.identity], worseRooms[sample.key.Room.Name] = true, true
 			worseCount++
 		}
 		if sample.lostCount == mediaplane.PathProbeCount {
@@ -179,15 +193,17 @@ func (p *MediaPath) finishRound() {
 		}
 	}
 	c.samples, c.dueTime = nil, now.Add(roundInterval)
+	isDecisive := c.hasLoss && 4*worseCount >= 3*len(samples) && len(worseIdentities) >= minDecisiveCount && len(worseRooms) >= minDecisiveRoomCount
 	if len(worseIdentities) < MinAffectedCount || 2*worseCount <= len(samples) {
 		c.faultCount, c.clearCount = 0, c.clearCount+1
 		if 2*worseCount < len(samples) && p.HasFault() && p.fault.kind != wire.FaultSizeLimit && now.Sub(p.fault.startTime) >= minFaultDuration {
 			p.endFault()
 		}
-	} else if c.faultCount++; c.faultCount < confirmationCount {
+	} else if c.faultCount++; c.faultCount < confirmationCount && !isDecisive {
 		c.dueTime = now
 	} else {
 		p.reportFault(wire.FaultLoss, 2*silentCount > len(samples))
+		p.fault.isWidespread = p.HasFault() && (p.fault.isWidespread || isDecisive)
 	}
 }
 

@@ -77,7 +77,7 @@ func (r *Room) StartTrial(trial wire.Trial) (hasStarted bool) {
 	}
 	r.trialRequestTime = now
 	series := p.getSeries(trial.Fault)
-	if series.pendingCount > series.extraCount {
+	if series.pendingCount > series.extraCount && (!trial.IsWidespread || series.pendingCount > trialIncrement) {
 		return false
 	}
 	series.pendingCount++

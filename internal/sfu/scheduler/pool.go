@@ -22,6 +22,8 @@ const (
 	// loadSmoothing is the weight of each new measurement: a time constant of two
 	// seconds, so that a burst of handshakes or keyframes refuses nobody.
 	loadSmoothing = 0.1
+	// lossSmoothing lets a loss of 25% show within 0.6 s, in time for the clients' video deadline.
+	lossSmoothing = 0.35
 	// arrivalSmoothing is a time constant of four seconds, in which a newcomer connects and its estimate rises.
 	arrivalSmoothing = 0.05
 	// utilizationPerSheddingStep is about what one step saves. Without it, a worker that sheds would seem to have capacity.
@@ -190,8 +192,8 @@ func (p *Pool) MeasureLoad(occupancy Occupancy) {
 			reportedCount += reply.Forwarding.ReportedPackets - p.measured[index].Forwarding.ReportedPackets
 			lostCount += reply.Forwarding.LostPackets - p.measured[index].Forwarding.LostPackets
 		}
-		p.usage.ReportedCount += loadSmoothing * (float64(reportedCount) - p.usage.ReportedCount)
-		p.usage.LostCount += loadSmoothing * (float64(lostCount) - p.usage.LostCount)
+		p.usage.ReportedCount += lossSmoothing * (float64(reportedCount) - p.usage.ReportedCount)
+		p.usage.LostCount += lossSmoothing * (float64(lostCount) - p.usage.LostCount)
 		p.egress += loadSmoothing * (float64(byteCount)*8/elapsed - p.egress)
 		p.activeCount += loadSmoothing * (float64(occupancy.ParticipantCount) - p.activeCount)
 		p.settledCount = min(p.settledCount+arrivalSmoothing*(float64(occupancy.ReservedCount)-p.settledCount), float64(occupancy.ReservedCount))

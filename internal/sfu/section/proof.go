@@ -98,7 +98,7 @@ func (s *Section) mayBeClaimedElsewhere() bool {
 // is at least as recent as the terms, as in any proof, and a member that joins meanwhile joins after their end.
 func (s *Section) sendBeaconProof(updateMember func(*Member)) {
 	service, state := s.service, &s.beaconProof
-	proof := beacon.Proof{Ownership: []beacon.Term{state.clusterTerm}, Roster: state.rosterTerm}
+	proof := beacon.Proof{Ownership: []beacon.Term{state.clusterTerm}, Roster: state.rosterTerm, LossTime: service.MediaPath.GetLossTime()}
 	for _, link := range s.standbys.ListLinks() {
 		if !link.Peer.IsClosed {
 			proof.Ownership = append(proof.Ownership, link.InputTerm)
