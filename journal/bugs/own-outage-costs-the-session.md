@@ -9,4 +9,6 @@
 
 In real browsers, with the media link dropped and every gateway stopped, an outage of 25 s replaced Chromium's peer connection before the fix. After it, both browsers kept theirs through 27 s, and were connected again within 0.5 s. One run each.
 
+A new owner whose claim has not committed still ends the session after 10 s. The first version of the fix kept it, and the client then followed a cut-off node with a session that the true owner also held (`TestUnclaimedOwnerConfirmsNoClientThatWasOfflineWhenTheOthersWereTakenBack`).
+
 **Cost.** A Chromium session whose DTLS fails after it has connected is replaced after about 4 s, instead of at once.
