@@ -10,10 +10,12 @@ import (
 
 // A restart makes every receiver of the room rejoin unless all of its tiles get a picture.
 func TestFirstTermOfASectionIsNoRestart(t *testing.T) {
-	convertMillis := func(millis time.Duration) eventloop.Time { return eventloop.Time(time.Hour + millis*time.Millisecond) }
+	convertMillis := func(millis int) eventloop.Time {
+		return eventloop.Time(time.Hour + time.Duration(millis)*time.Millisecond)
+	}
 	var section otherSection
 	// The control loop's proof, which bounds the end, is older than the section's first packet.
-	for _, endMillis := range []time.Duration{-50, -50, 0, 50, 100} {
+	for _, endMillis := range []int{-50, -50, 0, 50, 100} {
 		section.extendTerm(beacon.Term{Start: convertMillis(0), End: convertMillis(endMillis)})
 	}
 	if section.restartTime != 0 {
