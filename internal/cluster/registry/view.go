@@ -29,7 +29,9 @@ type View struct {
 	address string
 	// records holds, by key, the cell at depth, and nodes those with StateActive.
 	records, nodes sorted.Map[string, *Node]
-	depth          int
+	// recordsByAddress indexes records. A key costs a SHA-256 digest, and a fault causes thousands of lookups a second.
+	recordsByAddress map[string]*Node
+	depth            int
 	// requiredCount is the argument of RequireNodes.
 	requiredCount int
 	hasSnapshot   bool
@@ -61,10 +63,15 @@ func (v *View) RequireNodes(count int) {
 func (v *View) getMinSize() int { return max(minCellSize, v.requiredCount) }
 
 // GetNode returns the active node with the given cluster address, or nil if the View lacks it.
-func (v *View) GetNode(address string) *Node { return v.nodes.Get(v.getKey(address)) }
+func (v *View) GetNode(address string) *Node {
+	if node := v.GetRecord(address); node != nil && node.State == StateActive {
+		return node
+	}
+	return nil
+}
 
 // GetRecord is GetNode for a node in any State.
-func (v *View) GetRecord(address string) *Node { return v.records.Get(v.getKey(address)) }
+func (v *View) GetRecord(address string) *Node { return v.recordsByAddress[address] }
 
 // ListRecords is ListNodes for the nodes in any State.
 func (v *View) ListRecords() []*Node { return v.records.ListValues() }
@@ -132,10 +139,13 @@ func (v *View) handleEvent(depth int, event store.WatchEvent) {
 			return
 		}
 		v.records, v.nodes = sorted.Map[string, *Node]{}, sorted.Map[string, *Node]{}
-		v.depth, v.hasSnapshot = depth, true
+		v.depth, v.hasSnapshot, v.recordsByAddress = depth, true, map[string]*Node{}
 	}
 	previousCount := v.nodes.GetCount()
 	for _, key := range event.Deleted {
+		if node := v.records.Get(key); node != nil {
+			delete(v.recordsByAddress, node.Address)
+		}
 		v.records.Delete(key)
 		v.nodes.Delete(key)
 	}
@@ -146,6 +156,7 @@ func (v *View) handleEvent(depth int, event store.WatchEvent) {
 			v.logger.Error("node record is ignored", "error", err)
 			continue
 		}
+		v.recordsByAddress[node.Address] = node
 		if v.records.Put(entry.Key, node); node.State != StateActive {
 			v.nodes.Delete(entry.Key)
 			continue

@@ -163,13 +163,21 @@ func (c *Cluster) ReachesMajority(isReached func(*liveness.Peer) bool) bool {
 // HasLostZone reports whether isLost holds for every peer of some other zone, and that zone has several.
 func (c *Cluster) HasLostZone(isLost func(*liveness.Peer) bool) bool {
 	peers := c.Monitor.ListPeers()
-	return slices.ContainsFunc(peers, func(lost *liveness.Peer) bool {
-		if !isLost(lost) || c.getZone(lost.Address) == c.Zone {
-			return false
+	if !slices.ContainsFunc(peers, isLost) {
+		return false
+	}
+	lostCounts, hasSurvivor := map[string]int{}, map[string]bool{c.Zone: true}
+	for _, peer := range peers {
+		if zone := c.getZone(peer.Address); isLost(peer) {
+			lostCounts[zone]++
+		} else {
+			hasSurvivor[zone] = true
 		}
-		zonePeers := slices.DeleteFunc(slices.Clone(peers), func(peer *liveness.Peer) bool {
-			return c.getZone(peer.Address) != c.getZone(lost.Address)
-		})
-		return len(zonePeers) > 1 && !slices.ContainsFunc(zonePeers, func(peer *liveness.Peer) bool { return !isLost(peer) })
-	})
+	}
+	for zone, lostCount := range lostCounts {
+		if lostCount > 1 && !hasSurvivor[zone] {
+			return true
+		}
+	}
+	return false
 }
