@@ -133,7 +133,7 @@ func (t *tile) prefetchQueue(stage int) {
 	case 0:
 		prefetch.Object(&t.queue[0])
 		prefetch.Prefix(t.track, unsafe.Offsetof(t.track.Track)+unsafe.Offsetof(t.track.Cache))
-		prefetch.Prefix(slot, unsafe.Sizeof(*slot)-unsafe.Sizeof(slot.TransportSequences))
+		prefetch.Object(slot)
 		prefetch.Prefix(t.parent, unsafe.Offsetof(t.progress))
 		prefetch.Prefix(t.fallback, unsafe.Offsetof(t.paused))
 	case 1:

@@ -32,6 +32,8 @@ const (
 	// slabSize frames are one object to the garbage collector, whose work delays packets. With fewer, Pool.slabs is a cache miss.
 	slabSize       = 512
 	sizeClassCount = 21
+	// minBufferSize holds most frames of a fallback stream, whose cached chain can have hundreds.
+	minBufferSize = 128
 	// A size class keeps minPooledBytes, and one buffer for every pooledDivisor in use. That
 	// absorbs the variation of steady traffic, and returns the memory of a keyframe storm.
 	minPooledBytes = 128 << 10
@@ -70,7 +72,7 @@ func (p *Pool) GrowBuffer(buffer []byte, size int) []byte {
 	if size <= cap(buffer) {
 		return buffer
 	}
-	class := bits.Len(uint(max(size, 512) - 1))
+	class := bits.Len(uint(max(size, minBufferSize) - 1))
 	p.usedCounts[class]++
 	var grown []byte
 	if last := len(p.buffers[class]) - 1; last >= 0 {

@@ -38,9 +38,10 @@ type VideoStream struct {
 	// playoutDelay is in rtppacket.PlayoutDelayUnit.
 	playoutDelay    uint16
 	hasPlayoutDelay bool
-	protector       protector
-	// TransportSequences maps the stream's sequence numbers to the link's history.
-	TransportSequences [slotHistorySize]uint16
+	// transportSequences maps the stream's sequence numbers to the link's history. It is nil until the first
+	// video packet, since most slots carry none.
+	transportSequences *[slotHistorySize]uint16
+	protector          protector
 }
 
 // SetPlayoutDelay applies to the base frames from the next one.
@@ -49,14 +50,19 @@ func (s *VideoStream) SetPlayoutDelay(delay time.Duration) {
 	s.hasPlayoutDelay = s.hasPlayoutDelay || s.playoutDelay > 0
 }
 
-// PrefetchNext loads what the stream's next packet writes in TransportSequences.
+// PrefetchNext loads what the stream's next packet writes in transportSequences.
 func (s *VideoStream) PrefetchNext() {
-	prefetch.Object(&s.TransportSequences[(s.sequence+1)%slotHistorySize])
+	if s.transportSequences != nil {
+		prefetch.Object(&s.transportSequences[(s.sequence+1)%slotHistorySize])
+	}
 }
 
 // FindVideoPacket returns the record and transport sequence number of the packet of stream with sequence, or nil.
 func (l *Link) FindVideoPacket(stream *VideoStream, sequence uint16) (*Record, uint16) {
-	transportSequence := stream.TransportSequences[sequence%slotHistorySize]
+	if stream.transportSequences == nil {
+		return nil, 0
+	}
+	transportSequence := stream.transportSequences[sequence%slotHistorySize]
 	record := l.FindPacket(transportSequence)
 	if record == nil || record.Kind != KindVideo || int(record.Slot) != stream.Index || record.Sequence != sequence {
 		return nil, 0
@@ -69,7 +75,10 @@ func (l *Link) FindVideoPacket(stream *VideoStream, sequence uint16) (*Record, u
 func (l *Link) SendVideo(now eventloop.Time, stream *VideoStream, f *frames.Frame, cut frames.Cut, packetIndex int, isBatched bool) uint16 {
 	transportSequence := uint16(l.History.GetNextSequence())
 	stream.sequence++
-	stream.TransportSequences[stream.sequence%slotHistorySize] = transportSequence
+	if stream.transportSequences == nil {
+		stream.transportSequences = new([slotHistorySize]uint16)
+	}
+	stream.transportSequences[stream.sequence%slotHistorySize] = transportSequence
 	record := Record{
 		Kind: KindVideo, IsKey: f.IsKey, Temporal: uint8(f.Temporal), Cut: cut, Slot: uint8(stream.Index),
 		Sequence: stream.sequence, Generation: stream.Generation, Frame: f.GetToken(), PacketIndex: uint16(packetIndex),
