@@ -37,7 +37,7 @@ func prefetchTiles(tiles []*tile, size uintptr) {
 func prefetchOffers(tiles []*tile, f *frames.Frame) {
 	prefetchTiles(tiles, tileOfferSize)
 	for _, t := range tiles {
-		if t.layer == f.Layer {
+		if t.layer == f.Layer && (f.Temporal <= t.target.Temporal || t.isFallback()) {
 			t.prefetchOffer()
 		}
 	}

@@ -24,9 +24,15 @@ const (
 
 // chooseTile returns the tile whose packet is next, and its frame.
 func (d *downlink) chooseTile(now eventloop.Time) (best *tile, bestFrame *frames.Frame) {
-	bestRank := eventloop.Never
-	for _, t := range d.receiver.view.pending {
+	bestRank, pending := eventloop.Never, d.receiver.view.pending
+	for _, t := range pending {
+		if len(t.queue) == 0 {
+			continue
+		}
 		if f := t.peekFrame(now); f != nil {
+			if len(pending) == 1 {
+				return t, f
+			}
 			if rank := d.rankTile(now, t, f); rank < bestRank {
 				best, bestFrame, bestRank = t, f, rank
 			}

@@ -93,8 +93,11 @@ func (d *downlink) sendRedundancy(now eventloop.Time) eventloop.Time {
 // planDuplicate queues another copy of a packet that was just sent, if a loss is still too likely to stop its picture.
 func (d *downlink) planDuplicate(now eventloop.Time, transportSequence uint16) {
 	record := d.FindPacket(transportSequence)
+	if record == nil || record.Temporal > 0 || !d.IsLossy() || d.receiver.GetShedding().SavesPackets {
+		return
+	}
 	f := d.getUsefulFrame(now, record)
-	if f == nil || f.Temporal > 0 || !d.IsLossy() || d.receiver.GetShedding().SavesPackets {
+	if f == nil {
 		return
 	}
 	t, slack, limit := d.getTile(record), d.GetSlack(now, f.CaptureTime), maxRisk
