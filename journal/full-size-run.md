@@ -8,3 +8,41 @@ The only earlier run of 400 nodes [collapsed](scale-regions.md#findings), and it
 2. Where does the time go: in each phase of a join, in a takeover and its claim, and in sending?
 
 No smaller cluster answers the first question, since 180 nodes did not collapse with the same code. With the brief's 400 nodes, 550 participants for each generator and spares, that is 607 machines. Only 500 were available, so two nodes share each machine of Europe and India, with two cores each. Those regions have the fewest participants after the loss of Europe.
+
+## The run
+
+Commit f1522e6c, `full-peak-regions.yaml` with seed 27011045: 73,353 participants in 12,203 rooms, 400 nodes, 29 gateways, 5 store members and 134 generators, on 492 machines. It cost 502 core-hours. [The table](where-the-time-goes.md) has the times.
+A quarter of the rooms have a camera, as in the earlier runs. A `crash` or `isolate` hits both nodes of a machine, so the two faults of four nodes hit seven and five.
+
+**No fault spread until the loss of Europe, at 185 s. Then the gateways collapsed, and 18,348 participants had no media at the end. The run is not valid as a check of the promises:** three generators fell behind, and the machines were too small for the loss.
+
+| Period | Result |
+|---|---|
+| The joins and the surge | All 72,229 were admitted, one after a refusal. |
+| A kill in the surge; a kill of the node with 152 rooms | Audio gap at p99: 398; 707 ms. No other node failed. |
+| Seven isolated nodes with the store's leader; five crashed nodes; a gateway | Audio gap at p99, for the median node: 758; 834 ms. The gateway's clients spread over the others. |
+| Until 185 s | Nobody lost a call. There were 469 moves, and 263 needless takeovers from 19 nodes. Clients asked for 26,004 rejoins, of which 382 followed a node's fault. |
+| The loss of Europe | Standbys took 6,010 rooms and sections, half of them within 0.67 s. Within 3 s, no gateway answered its metrics any more. |
+| Afterwards | None of 1,124 later joins was admitted, and no final roster could be read. It had not recovered 25 s after Europe's return. |
+
+## Findings
+
+**1. The gateways collapsed under the resumes of 25,000 clients.** A lookup cost time in proportion to the nodes, passes of the loop took seconds, and the connected clients dialled too. See [the bug](bugs/gateway-collapses-under-resumes.md).
+
+**2. Moves then ended working calls.** Of the 18,348 who lost their media, 17,386 were in a room that an overloaded node had handed to a standby of which they had never heard. See [the bug](bugs/move-strands-clients-without-signalling.md).
+Another 644 were in rooms that such a standby took from a slow owner. **That is open.**
+
+**3. The machines were too small for the loss.** Their tunnels took 41% of a node's two cores in steady calls, twice the node's own time, and left 32% idle. After the loss, stolen time rose from 6% to 15%, and on many machines to 23%.
+America's median node went from 184 to 313 participants and shed all video, while India's had 224 and shed none. That caused 4,426 moves. So the stall of 20% and the audio loss of 15% say little about the product.
+The next run needs three cores for each American node, or fewer participants on it.
+
+**4. A join's commit took 0.5 s before the surge and 0.8 s in it,** at the median, against one round trip of 0.09 to 0.2 s. It is the longest phase of a join.
+
+**5. The claims after the loss took 7.8 s at the median,** and 15 s at p99. Meanwhile 42 rooms were recovered without their standby, although that had taken them.
+
+**6. Every violation of promises 2, 3 and 4 was on five generators,** which had lost 16 to 47% of their CPU time. Promise 2 broke 13 times, where a tile went back in time between its fallback stream and a sharp one.
+The 12 violations of promise 4 that the reports list are 110 to 111% of an estimate of 110 to 130 kbps. The 5 of promise 3 are 1.01 to 1.42 s.
+
+**7. The report did not finish in four minutes,** since it compared each participant with 5,646 entries for faults, most from other generators. It now takes 75 s. Such an entry could also end a rejoin's deadline early, so the check is stricter now.
+
+Before these findings I expected the store or the replacement of standbys to be the limit. The store was 87% idle during the loss. Standbys were dropped 27,000 times after it, to replace Europe's and to prepare the moves.

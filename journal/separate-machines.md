@@ -43,7 +43,7 @@ The machines cost 1.2 core-hours. The filter worked. The probe took 22 s, the se
 - **Without delay between servers, both standbys took 3 of a killed node's 8 rooms** within 2 ms, and the near one yielded to the far one after 10 ms. With the delay it did not occur.
 - The first rehearsal counted 19 takeovers without a fault. They came from stopping the servers, so logs now end with the run. It also reported a fault of an empty node as unmatched, which can make a run invalid; such a fault is now omitted.
 
-## Not tried
+## Not tried in the rehearsals
 
-Anything above 14 machines, except `fleet plan`, which takes 0.5 s for 607 invented probes. So the merge's time and memory at full size are unknown, and so is whether the node of 8 cores collects 120 rooms.
+The [run at full size](full-size-run.md) came later. Before it: anything above 14 machines, except `fleet plan`, which takes 0.5 s for 607 invented probes. So the merge's time and memory at full size are unknown, and so is whether the node of 8 cores collects 120 rooms.
 The actions `pause` and `drain` have not run.

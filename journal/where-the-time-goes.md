@@ -1,6 +1,50 @@
 # Where the time goes
 
-The main job is the 9:00 peak, with faults. This table comes from the three [runs on separate machines](scale-regions.md) of `full-peak-regions.yaml`, one run each.
+The main job is the 9:00 peak, with faults.
+
+## At full size
+
+One [run](full-size-run.md) of commit f1522e6c, with 73,353 participants on 400 nodes. [bench/fleet](../bench/fleet/README.md#the-tables) has the method. It was healthy until the loss of a region, and collapsed after that. The figures precede all work on speed that followed it.
+
+| Phase | Limit, s | Nodes | Half / 90% / the last have finished, s | The last tenth: work; stolen CPU; idle CPU | The others |
+|---|---|---|---|---|---|
+| Surge of 19,795 joins | 10.2 | 397 | 11.2 / 11.9 / 13.7 | 39 newcomers; 3%; 33% | 48; 4%; 33% |
+| Loss of Europe | 0.09 to 0.2 | 234 | 0.96 / 2.16 / 14.7 | 23 rooms; 16%; 11% | 26; 15%; 14% |
+
+| Until 90% had finished, % of the cores | Role | Computing | Sending | Other kernel time | Tunnels and interrupts | Disk | Stolen | Idle |
+|---|---|---|---|---|---|---|---|---|
+| Surge | Nodes | 12.8 | 3.9 | 3.7 | 40.1 | 0 | 6.8 | 32.7 |
+| | Gateways | 11.6 | With the next | 6.6 | 36.2 | 0 | 4.4 | 41.1 |
+| | Store | 16.0 | 0.3 | 4.9 | 10.8 | 2.9 | 5.5 | 59.6 |
+| Steady calls | Nodes | 12.3 | 4.7 | 2.9 | 41.4 | 0 | 6.4 | 32.3 |
+| | Gateways | 6.9 | With the next | 5.3 | 33.5 | 0 | 3.7 | 50.6 |
+| | Store | 4.4 | 0.3 | 1.7 | 6.1 | 0.3 | 6.5 | 80.5 |
+| Loss of Europe | Nodes | 15.1 | 5.2 | 6.6 | 42.7 | 0 | 15.2 | 15.1 |
+| | Gateways | 17.3 | With the next | 7.7 | 43.0 | 0 | 12.8 | 19.2 |
+| | Store | 3.9 | 0.1 | 2.0 | 5.6 | 0.1 | 1.5 | 86.7 |
+
+The script missed the function by which a server writes to TCP, so "sending" is only UDP and the store's. In the gateways' profiles of steady calls, those writes are 19% of the process's time.
+
+| Joins, p50 / p99 in ms | Connection | Commit | Offer | ICE | DTLS | Audio | First audio, p99 |
+|---|---|---|---|---|---|---|---|
+| 51,534 before the surge | 102 / 712 | 524 / 1,718 | 1 / 316 | 64 / 210 | 72 / 537 | 74 / 344 | 2,633 |
+| The surge | 103 / 706 | 826 / 2,308 | 1 / 359 | 69 / 251 | 87 / 564 | 86 / 390 | 3,065, against a limit of about 700 |
+
+| Fault | Takeovers | Takeover, p50 / p99 in s | Claim, p50 / p99 in s |
+|---|---|---|---|
+| A kill in the surge | 27 | 0.03 / 0.06 | 0.59 / 0.67 |
+| A kill of the largest node | 152 | 0.03 / 0.20 | 0.41 / 0.61 |
+| Seven isolated nodes, and the store's leader | 344 | 0.25 / 0.74 | 3.52 / 4.37 |
+| Five crashed nodes | 197 | 0.25 / 0.53 | 0.74 / 1.05 |
+| Loss of Europe | 6,010 | 0.67 / 1.98 | 7.83 / 15.16 |
+
+- **The surge waits,** mostly for the commit, while the store is 60% idle. Its last nodes had no more work and no slower machines than the others, so their tail is that of single joins.
+- **The loss of a region is the worst gap.** The machines were busy, above all with packets in their tunnels. The last nodes were no busier: they are those that recovered a room late, without its standby.
+- So the order became: the collapse after a region's loss, the commit of a join, the takeover and its claim, and then the cost of a packet.
+
+## Earlier runs
+
+This table comes from the three [runs on separate machines](scale-regions.md) of `full-peak-regions.yaml`, one run each.
 The run of 400 nodes has the full size, but only a quarter of its rooms have a camera, and it collapsed from the surge on. The runs of 180 and 178 did not.
 **All are invalid as a check of the promises,** because some generators fell behind. The table was made after the [work on CPU](peak-mix-cost.md), and so did not choose it.
 The run of 178 repeats that of 180 with the store's [flow control](store-backlog.md) and the [reports of silence](silence-reports.md). Its nodes lost half as much CPU time to other guests, which may explain part of each gain.
@@ -19,7 +63,7 @@ The run of 178 repeats that of 180 with the store's [flow control](store-backlog
 | Surviving nodes: computing / kernel / disk / stolen / idle, % | | 17 / 33 / 0 / 10 / 40 | 18 / 34 / 0 / 14 / 34 | 17 / 37 / 0 / 7 / 40 |
 | The last tenth of the nodes against the others: rooms; stolen CPU | | 25 against 9; 19 against 3% | 40 against 29; 13 against 9% | 33 against 33; 5 against 4% |
 
-## Method
+### Method
 
 - **Shares** are each machine's `/proc/stat`, read every 2 s (every second with 178 nodes) and summed over the role: 80 to 92 s for the surge, 100 to 114 s for steady calls, and 184 to 190 s for the loss.
   "Computing" is user time, "disk" is I/O wait, and "stolen" went to other guests. "Kernel" is system and interrupt time. It includes sending and receiving, which were not measured apart.
@@ -29,7 +73,7 @@ The run of 178 repeats that of 180 with the store's [flow control](store-backlog
 - **The limits are counted, not measured.** The surge's joins arrive over 10 s, and the last needs one commit across regions, of up to 0.2 s. First audio needs about six round trips of 80 ms for the connection,
   ICE and DTLS, and that commit. A takeover needs one round trip between the regions, if the loss were known at once.
 
-## What it shows
+### What it shows
 
 | Phase | Against the limit | The machines | What stands in the way |
 |---|---|---|---|
@@ -38,4 +82,4 @@ The run of 178 repeats that of 180 with the store's [flow control](store-backlog
 | Loss of a region | 2.6 to 6 times for the median room, with 178 nodes | Had 40% of their CPU idle | Waiting: a standby acts only when clients report that their media has stopped, so that a region which is only cut off keeps its calls. The last nodes had more rooms and more stolen CPU in the first two runs, and hardly differed in the third. |
 
 The next things to change are therefore coordination, not CPU: the rooms that are recovered late or twice after the loss, and the standbys that are replaced long after it (findings 10 and 13 of the runs).
-The store no longer has a backlog then. The next run should record each join's phases and the time of each claim.
+The store no longer has a backlog then.

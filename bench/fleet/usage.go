@@ -9,7 +9,7 @@ import (
 )
 
 // sendFunctions are those whose system calls send: the media sockets' queue, and every write to a connection.
-var sendFunctions = []string{"udp.(*sendQueue).flush", "net.(*netFD).Write", "net.(*netFD).writeBuffers"}
+var sendFunctions = []string{"udp.(*sendQueue).flush", "tcp.(*Conn).writeBytes", "net.(*netFD).Write", "net.(*netFD).writeBuffers"}
 
 // addUsage adds the CPU time of the machine's sample intervals that overlap the period from startTime to endTime.
 func (s *sample) addUsage(machine *machineResult, startTime, endTime time.Time) {
