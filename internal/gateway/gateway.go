@@ -92,6 +92,8 @@ type Gateway struct {
 	errorCounts       map[protocol.ErrorCode]uint64
 	// roomOwners holds, by room, the link that has it in roomVersions.
 	roomOwners map[string]*nodeLink
+	// announcedOwners holds, by room, the owner that has announced a takeover within announcementLifetime.
+	announcedOwners map[string]roster.Grant
 	// dataKeyDigest is that of dataKeys.
 	dataKeys      datakey.Set
 	dataKeyDigest uint64
@@ -101,7 +103,8 @@ type Gateway struct {
 func New(config Config) *Gateway {
 	g := &Gateway{
 		config: config, loop: config.Loop, lastID: config.Random.Uint64() >> 1,
-		routes: map[string]*route{}, roomOwners: map[string]*nodeLink{}, attachments: map[uint64]*Connection{}, adminCalls: map[uint64]*adminCall{},
+		announcedOwners: map[string]roster.Grant{},
+		routes:          map[string]*route{}, roomOwners: map[string]*nodeLink{}, attachments: map[uint64]*Connection{}, adminCalls: map[uint64]*adminCall{},
 		errorCounts: map[protocol.ErrorCode]uint64{}, queuedReads: map[string][]rosterCallback{},
 	}
 	g.regions.distances = placement.NewDistances(config.Region)
@@ -159,6 +162,7 @@ func (g *Gateway) HandleEnvelope(address string, envelope *wire.Envelope) {
 		g.monitor.HandleInterimReply(address, envelope.InterimReply)
 	case envelope.Location != nil:
 		g.notifyPreviousOwner(envelope.Location)
+		g.recordAnnouncement(address, envelope.Location)
 		g.handleLocation(address, envelope.Location)
 	case envelope.Directory != nil:
 		g.openLink(address)

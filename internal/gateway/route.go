@@ -86,6 +86,9 @@ func (g *Gateway) openRoute(room string) *route {
 }
 
 func (r *route) addUser(id uint64, user routeUser) {
+	if _, isAdminCall := user.(*adminCall); r.users.GetCount() == 0 && user.isAdmitted() && !isAdminCall {
+		r.followAnnouncement()
+	}
 	r.users.Put(id, user)
 	if r.isUsable() {
 		user.attach()

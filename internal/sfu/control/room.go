@@ -261,7 +261,11 @@ func (r *ownedRoom) newLocationEnvelope() *wire.Envelope {
 	return &wire.Envelope{Location: &wire.Location{Room: r.key.Name, Owner: r.node.newGrant(r.key.Epoch)}}
 }
 
-func (r *ownedRoom) announceOwnership() { r.node.gateways.SendToAll(r.newLocationEnvelope()) }
+func (r *ownedRoom) announceOwnership() {
+	envelope := r.newLocationEnvelope()
+	envelope.Location.IsTakeover = true
+	r.node.gateways.SendToAll(envelope)
+}
 
 // announceClaim has the gateways tell previousOwner of this node's committed claim, unless it has handed the room over.
 func (r *ownedRoom) announceClaim(previousOwner roster.Grant) {
