@@ -169,6 +169,10 @@ func (g *Gateway) HandleEnvelope(address string, envelope *wire.Envelope) {
 		for index := range envelope.Directory.Locations {
 			g.handleLocation(address, &envelope.Directory.Locations[index])
 		}
+	case envelope.Query != nil:
+		g.relayQuery(envelope.Query)
+	case envelope.Holding != nil:
+		g.config.Network.Send(envelope.Holding.Relay.Resolver, envelope)
 	case envelope.WitnessRequest != nil:
 		g.monitor.HandleWitnessRequest(address, envelope.WitnessRequest)
 	case envelope.Alert != nil:

@@ -3,6 +3,7 @@ package gateway
 import (
 	"hash/crc32"
 	"slices"
+	"github.com/curvato/steadycall/internal/cluster/wire"
 )
 
 // A node that looks up a lost room connects to its standbys. If each gateway asked a random node about
@@ -54,4 +55,13 @@ func (r *route) chooseDrainingNode() *nodeLink {
 		return nil
 	}
 	return links[r.gateway.config.Random.IntN(len(links))]
+}
+
+// relayQuery passes a resolver's query on over this gateway's connection, which needs no handshake.
+func (g *Gateway) relayQuery(query *wire.Query) {
+	if link := g.links.Get(query.Relay.Holder); link != nil && !link.peer.IsClosed {
+		g.config.Network.Send(query.Relay.Holder, &wire.Envelope{Query: query})
+		return
+	}
+	g.config.Network.Send(query.Relay.Resolver, &wire.Envelope{Holding: &wire.Holding{Room: query.Room, Relay: query.Relay}})
 }

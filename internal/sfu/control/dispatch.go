@@ -43,13 +43,13 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 		n.handleLocation(address, envelope.Location)
 		n.handleSectionLocation(envelope.Location)
 	case envelope.Query != nil:
-		n.handleQuery(address, envelope.Query.Room)
+		n.handleQuery(address, envelope.Query)
 	case envelope.IsDirectoryRequest:
 		n.sendDirectory(address)
 	case envelope.SilentOwners != nil:
 		n.handleSilentRooms(envelope.SilentRooms, envelope.SilentOwners)
 	case envelope.Holding != nil:
-		if hasLookup := n.lookups.HandleHolding(address, envelope.Holding); !hasLookup {
+		if hasLookup := n.lookups.HandleHolding(address, envelope.Holding); !hasLookup && envelope.Holding.Relay.Holder == "" {
 			n.scanner.HandleHolding(address, envelope.Holding)
 		}
 	case envelope.Attach != nil:

@@ -55,13 +55,14 @@ func (n *Node) startLookups() {
 }
 
 // handleQuery stays silent while a worker hangs, as heartbeats do.
-func (n *Node) handleQuery(address, name string) {
+func (n *Node) handleQuery(address string, query *wire.Query) {
+	name := query.Room
 	owner := n.getKnownOwner(name)
 	if owner.Address == "" {
 		owner = n.lookups.GetPendingGrant(name)
 	}
 	if !n.workers.IsHung(detector.SuspicionTimeout) {
-		n.send(address, &wire.Envelope{Holding: &wire.Holding{Room: name, Owner: owner}})
+		n.send(address, &wire.Envelope{Holding: &wire.Holding{Room: name, Owner: owner, Relay: query.Relay}})
 	}
 }
 

@@ -16,6 +16,12 @@ import (
 // of a throttled node, and still lets the rejoin be announced within a second.
 const QueryTimeout = 350 * time.Millisecond
 
+// query is the Query to the holder at address, on one of its two paths.
+type query struct {
+	address   string
+	isRelayed bool
+}
+
 // lookup answers Locate for a room that this node does not hold. It reads the
 // header, and claims the room if it is new, released, or lost with all its nodes.
 type lookup struct {
@@ -24,8 +30,8 @@ type lookup struct {
 	// gateways are the addresses that wait for the result.
 	gateways []string
 	header   roster.Header
-	// queried are the addresses whose Holding is outstanding.
-	queried []string
+	// queries are those whose Holding is outstanding.
+	queries []query
 	// hasOwnerAnswered means that the header's owner has sent its Holding.
 	hasOwnerAnswered bool
 	timer            *eventloop.Timer
@@ -76,17 +82,17 @@ func (l *lookup) queryHolders() {
 	var roundTrip time.Duration
 	for _, holder := range l.header.ListHolders() {
 		if address := holder.Address; address != l.Address {
-			l.queried, roundTrip = append(l.queried, address), max(roundTrip, l.Monitor.GetRoundTrip(address))
-			l.Network.Send(address, &wire.Envelope{Query: &wire.Query{Room: l.request.Room}})
+			roundTrip = max(roundTrip, l.Monitor.GetRoundTrip(address))
+			l.sendQuery(address)
 		}
 	}
-	if len(l.queried) == 0 {
+	if len(l.queries) == 0 {
 		l.claimRoom()
 		return
 	}
 	l.timer = l.Monitor.RunAfter(QueryTimeout+roundTrip+l.Monitor.GetStarvationDelay(), func() {
 		// The connections to a lost region are not recovering from a partition, and the store is always late after that loss.
-		mayAnswerLater := slices.ContainsFunc(l.queried, func(address string) bool { return !l.IsInLostRegion(address) })
+		mayAnswerLater := slices.ContainsFunc(l.queries, func(q query) bool { return !l.IsInLostRegion(q.address) })
 		if mayAnswerLater && (l.request.MayBePartitioned || !l.request.HasLostMedia && l.Store.WasRecentlyLate()) {
 			l.finish(wire.Location{Owner: l.header.Owner})
 		} else {
@@ -95,18 +101,30 @@ func (l *lookup) queryHolders() {
 	})
 }
 
-// handleHolding takes a queried node's answer; owner is zero if it is dead or does not hold the room.
-func (l *lookup) handleHolding(address string, owner roster.Grant) {
-	index := slices.Index(l.queried, address)
-	if index < 0 {
+// sendQuery also asks through a gateway, which is connected to every node. A new connection can outlast the
+// timeout under load, and an idle one can close just as it is used. Neither shows that the holder has failed.
+func (l *lookup) sendQuery(address string) {
+	l.queries = append(l.queries, query{address: address})
+	l.Network.Send(address, &wire.Envelope{Query: &wire.Query{Room: l.request.Room}})
+	if len(l.gateways) > 0 {
+		l.queries = append(l.queries, query{address: address, isRelayed: true})
+		relay := wire.QueryRelay{Resolver: l.Address, Holder: address}
+		l.Network.Send(l.gateways[0], &wire.Envelope{Query: &wire.Query{Room: l.request.Room, Relay: relay}})
+	}
+}
+
+// endQueries takes the outcome of the queries for which isEnded holds. owner is zero if their path has failed,
+// or their node does not hold the room.
+func (l *lookup) endQueries(isEnded func(query) bool, owner roster.Grant) {
+	if !slices.ContainsFunc(l.queries, isEnded) {
 		return
 	}
-	l.queried = slices.Delete(l.queried, index, index+1)
+	l.queries = slices.DeleteFunc(l.queries, isEnded)
 	switch {
 	case owner.Address != "":
 		l.timer.Stop()
 		l.finish(wire.Location{Owner: owner})
-	case len(l.queried) == 0:
+	case len(l.queries) == 0:
 		l.timer.Stop()
 		l.claimUnlessRenewed()
 	}
@@ -119,7 +137,7 @@ func (l *lookup) reportAbsence() {
 }
 
 func (l *lookup) claimRoom() {
-	l.queried = nil
+	l.queries = nil
 	switch {
 	case !l.header.IsStored() && l.request.HasNoJoin:
 		l.reportAbsence()

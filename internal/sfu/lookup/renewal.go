@@ -82,7 +82,7 @@ func (l *lookup) claimUnlessRenewed() {
 	owner := l.header.Owner
 	// A renewal protects a running call. The header of a section does not show whether it has one.
 	isEmpty := l.header.MemberCount == 0 && !schema.IsSectionName(l.request.Room)
-	if l.queried = nil; isEmpty && l.IsInLostRegion(owner.Address) || l.request.HasLostMedia || l.hasOwnerAnswered || owner.Address == "" || owner.Address == l.Address {
+	if l.queries = nil; isEmpty && l.IsInLostRegion(owner.Address) || l.request.HasLostMedia || l.hasOwnerAnswered || owner.Address == "" || owner.Address == l.Address {
 		l.claimRoom()
 		return
 	}

@@ -3,12 +3,13 @@
 //
 // Invariants:
 //   - A node runs at most one lookup for each room, and every gateway that asks meanwhile gets its result.
-//   - A room is claimed only after each holder in its header has denied it, disconnected or timed out.
+//   - A room is claimed only after each holder in its header has denied it, or disconnected or timed out on every path.
 //   - A claim compares the header that the lookup has read, and is never repeated from the same header.
 //   - A room is not reported as absent while its members' tokens show that the store has lost it.
 package lookup
 
 import (
+	"cmp"
 	"log/slog"
 	"maps"
 	"slices"
@@ -120,17 +121,21 @@ func (s *Service) HandleLocate(address string, request *wire.Locate) {
 // HandleHolding takes the answer of the node at address to a Query. It ignores that of a room without a lookup.
 func (s *Service) HandleHolding(address string, holding *wire.Holding) (hasLookup bool) {
 	l := s.lookups[holding.Room]
-	if l != nil {
+	switch address = cmp.Or(holding.Relay.Holder, address); {
+	case l == nil:
+	case holding.Relay.Holder != "" && holding.Owner.Address == "":
+		l.endQueries(func(q query) bool { return q.address == address && q.isRelayed }, roster.Grant{})
+	default:
 		l.hasOwnerAnswered = l.hasOwnerAnswered || address == l.header.Owner.Address
-		l.handleHolding(address, holding.Owner)
+		l.endQueries(func(q query) bool { return q.address == address }, holding.Owner)
 	}
 	return l != nil
 }
 
-// HandleDisconnect ends every wait for the node at address.
+// HandleDisconnect ends every wait for a direct answer of the node at address.
 func (s *Service) HandleDisconnect(address string) {
 	for _, name := range slices.Sorted(maps.Keys(s.lookups)) {
-		s.lookups[name].handleHolding(address, roster.Grant{})
+		s.lookups[name].endQueries(func(q query) bool { return q.address == address && !q.isRelayed }, roster.Grant{})
 	}
 }
 
