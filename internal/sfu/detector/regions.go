@@ -82,12 +82,12 @@ func (w *OwnerWatch) hasClientReport() bool {
 	return w.isRecent(w.cluster.clientSilenceTime)
 }
 
-// isLostWithRegion reports whether the node at address is in the owner's region, and no node there has answered
-// since the owner fell silent.
+// isLostWithRegion reports whether the node at address is in the owner's region, where every node is down, and none
+// has answered since the owner fell silent.
 func (w *OwnerWatch) isLostWithRegion(address string) bool {
 	region := w.getRegion()
 	return region != w.cluster.Region && w.cluster.getRegion(address) == region && !w.isRecent(w.regionVerdictTime) &&
-		!slices.ContainsFunc(w.cluster.listRegionPeers(region), func(peer *liveness.Peer) bool {
+		w.cluster.IsRegionSilent(region) && !slices.ContainsFunc(w.cluster.listRegionPeers(region), func(peer *liveness.Peer) bool {
 			return peer.AnsweredTime >= min(w.peer.GetSilenceStart(), w.suspicionTime)
 		})
 }
