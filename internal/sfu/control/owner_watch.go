@@ -112,6 +112,8 @@ func (n *Node) handleSilenceReport(report mediaplane.SilenceReported) {
 	}
 	if s.watch.detector.RecordSilenceReport(report); s.watch.announceRegionLoss() {
 		n.checkOwners()
+	} else if !report.IsGap {
+		s.watch.checkOwner()
 	}
 }
 

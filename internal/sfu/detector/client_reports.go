@@ -5,6 +5,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 )
@@ -71,4 +72,21 @@ func (w *OwnerWatch) hasRegionalGap(watches iter.Seq[*OwnerWatch]) bool {
 		}
 	}
 	return totalCount >= minGapReportCount && totalSurplus >= maxSurplus
+}
+
+// hasSectionLostMedia reports whether half of a section's clients have reported silence, in one of only two regions.
+// The other region is no majority, and its store may be electing a leader. One client suffices, since a
+// partition would have cut that section off from the others anyway.
+func (r *Replica) hasSectionLostMedia() bool {
+	w, reportCount := r.watch, 0
+	if !r.isSpanning || w.countRecentReports(w.silenceTimes) == 0 {
+		return false
+	}
+	for key := range w.silenceTimes {
+		if key.Room == r.key {
+			reportCount++
+		}
+	}
+	return reportCount > 0 && 2*reportCount >= r.clients.CountCheckableClients() &&
+		len(registry.ListRegions(w.cluster.Registry.ListNodes())) == 2 && w.cluster.IsRegionSilent(w.getRegion())
 }

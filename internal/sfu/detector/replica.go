@@ -63,7 +63,8 @@ func (r *Replica) advance(evidence ownerEvidence, store StoreState) Verdict {
 	hasRestarted := r.hasOwnerRestarted()
 	isCertain := evidence.isDead || hasRestarted || evidence.hasLostClients
 	isSilent := evidence.hasFailedWithRegion || evidence.silence >= r.getSuspicionTimeout()+w.cluster.Monitor.GetStarvationDelay()
-	hasFailed := isCertain || isSilent && w.hasClientReport()
+	isReported := isSilent && (w.hasClientReport() || r.hasSectionLostMedia())
+	hasFailed := isCertain || isReported
 	if isSilent && !hasFailed {
 		w.advanceContactProof()
 		hasFailed = w.hasContactProof()
@@ -74,7 +75,7 @@ func (r *Replica) advance(evidence ownerEvidence, store StoreState) Verdict {
 		w.requestExclusionProof()
 		hasFailed = w.hasExclusionProof()
 	}
-	if hasFailed && !hasRestarted && !evidence.hasLostClients && !needsProof && w.mayBeBeyondPartition() {
+	if hasFailed && !hasRestarted && !evidence.hasLostClients && !needsProof && !isReported && w.mayBeBeyondPartition() {
 		// A section that is cut off has lost the other sections' media, so its takeover also helps in a partition.
 		// If a node of its region answers, so will a witness there, and the first standby must have its turn.
 		// After a partition, the owner's grant can arrive while this node's heartbeats still wait for a retransmission.

@@ -27,3 +27,16 @@ func TestGapsOfLossyLinksMoveNoRoomOfACutOffRegion(t *testing.T) {
 		}
 	}
 }
+
+// The lost region has the store's majority, and one client.
+func TestCallBetweenOnlyTwoRegionsSurvivesTheLossOfOneWithoutAGateway(t *testing.T) {
+	t.Parallel()
+	verdict, result := runHealthyScenario(t, `{seed: 1, duration: 24s, links: {good: `+goodLink+`},
+cluster: {regions: {us: 2, eu: 2}, zones: 2, region_rtt: {us-eu: 90ms}},
+rooms: [{size: 2, cameras: 0, links: good, spanning: 100%, join: {over: 1s}}],
+faults: [{at: 8s, action: isolate, target: "region:us", recover_after: 4s}]}`)
+	if verdict.Subjects[0].Region == verdict.Subjects[1].Region {
+		t.Fatalf("both members are in region %d, expected one in each", verdict.Subjects[0].Region)
+	}
+	checkRange(t, "longest audio gap, ms", *result.Failover.AudioGapMaxMillis, 1, 900)
+}
