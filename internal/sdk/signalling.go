@@ -24,6 +24,8 @@ const (
 	// silentReplyTimeout applies while no packet arrives either. After the loss of a region, only a report through
 	// another gateway starts the takeover.
 	silentReplyTimeout = 500 * time.Millisecond
+	// newSessionReplyTimeout applies instead to a new session whose gateway sends nothing at all.
+	newSessionReplyTimeout = 200 * time.Millisecond
 	// It then dials a further gateway every dialInterval. The earlier connections stay open, so
 	// a slow link or a slow lookup loses no progress. A shorter interval adds load during an outage.
 	dialInterval = time.Second
@@ -273,6 +275,15 @@ func (s *signalling) probeGateway(isMediaSilent, needsOwner bool) {
 			}
 			c.Send(&protocol.ClientMessage{Ping: &protocol.Ping{IsMediaSilent: isMediaSilent}})
 		}
+	}
+}
+
+// dialIfGatewayIsSilent is called while a session that may not know its standbys yet receives nothing.
+// Only an offer through another gateway can then lead it to a new owner.
+func (s *signalling) dialIfGatewayIsSilent() {
+	if s.isAttached && s.connections[0].messageTime < s.unansweredTime &&
+		s.client.loop.Now().Sub(s.unansweredTime) >= newSessionReplyTimeout && s.mayDial() {
+		s.dialGateway()
 	}
 }
 

@@ -209,3 +209,17 @@ for (const [joined, isRepeated] of /** @type {const} */ ([
     assert.equal(sockets.length, isRepeated ? 3 : 2);
   });
 }
+
+test('a new session dials after 200 ms, unless its gateway has sent any message', (context) => {
+  for (const isAnswering of [false, true]) {
+    const { signalling, sockets, probeFor } = joinRoom(context);
+    probeFor(150);
+    signalling.dialIfGatewayIsSilent();
+    assert.equal(sockets.length, 1);
+    if (isAnswering) sockets[0].receive({ heartbeat: {} });
+    probeFor(50);
+    signalling.dialIfGatewayIsSilent();
+    assert.equal(sockets.length, isAnswering ? 1 : 2);
+    context.mock.timers.reset();
+  }
+});

@@ -33,6 +33,7 @@ async function startSupervisor(context, allowsEdits = true) {
       probeGateway: (mediaSilent) => void silenceReports.push(mediaSilent),
       sendRejoin: ignore,
       redialIfStalled: ignore,
+      dialIfGatewayIsSilent: ignore,
     }),
     handleReceivers: ignore,
     handleSample: ignore,

@@ -60,6 +60,7 @@ class Listener {
       sendRejoin: (rejoin) => void this.requests.push({ ...rejoin, time: this.now }),
       probeGateway: () => {},
       redialIfStalled: () => {},
+      dialIfGatewayIsSilent: () => {},
     }),
     handleRejoinStart: (cause) => this.events.push(cause),
     handleRejoinEnd: () => this.events.push('end'),

@@ -20,6 +20,8 @@ import { WatchdogWorker } from './watchdog-worker.js';
 const POLL_INTERVAL_MS = 50;
 /** This long after the watchdog's deadline, the client reports silence even if the owner still sends packets. */
 const MEDIA_LOSS_TIMEOUT_MS = 1800;
+/** Covers the handshake, and the ICE restart that adds the standbys, on a weak link. */
+const NEW_SESSION_PERIOD_MS = 3000;
 /** A timer that is this late follows a stall of the browser, behind which beacons have queued. */
 const STALL_THRESHOLD_MS = 300;
 /** If no session has connected for this long, the next offer causes the error `media-unreachable`. */
@@ -28,7 +30,7 @@ const UNREACHABLE_TIMEOUT_MS = 4500;
 /**
  * @typedef {object} MediaHandler
  * @property {SendMessage} send
- * @property {() => Pick<Signalling, 'reachesOwner' | 'sendRejoin' | 'probeGateway' | 'redialIfStalled'> | undefined} getSignalling
+ * @property {() => Pick<Signalling, 'reachesOwner' | 'sendRejoin' | 'probeGateway' | 'dialIfGatewayIsSilent' | 'redialIfStalled'> | undefined} getSignalling
  * @property {(source: Source) => MediaStreamTrack | null} getLocalTrack
  * @property {() => MediaStreamTrack | null} [getScreenAudioTrack]
  * @property {(connection: RTCPeerConnection, layout: Layout) => Promise<void>} prepareConnection
@@ -65,6 +67,7 @@ export class MediaSupervisor {
   #isReadingBeacons = false;
   #packetTime = 0;
   #beaconTime = 0;
+  #sessionStartTime = 0;
   /** False while #packetTime is that of the session's first offer. */
   #hasPacket = false;
   /** The #packetTime of the latest silence that the standbys were told of. */
@@ -252,6 +255,7 @@ export class MediaSupervisor {
     this.#confirmedEpoch = epoch;
     this.#isReadingBeacons = false;
     this.#packetTime = performance.now();
+    this.#sessionStartTime = this.#packetTime;
     this.#hasPacket = false;
     watchdog.handleSessionStart(this.#packetTime);
     void this.#runSampleLoop(session, monitor, worker);
@@ -342,6 +346,7 @@ export class MediaSupervisor {
     }
     const needsOwner = needsGateway || !watchdog.isConnected;
     signalling?.probeGateway(mediaSilent, needsOwner, !this.#isSilentFor(REPLY_TIMEOUT_MS));
+    if (mediaSilent && now - this.#sessionStartTime < NEW_SESSION_PERIOD_MS) signalling?.dialIfGatewayIsSilent();
   }
 
   /** @param {number} now */

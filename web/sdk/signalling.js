@@ -17,6 +17,8 @@ export const PROBE_INTERVAL_MS = 300;
 export const REPLY_TIMEOUT_MS = 700;
 /** The same without packets. After the loss of a region, only a report through another gateway starts the takeover. */
 const SILENT_REPLY_TIMEOUT_MS = 500;
+/** Applies instead to a new session whose gateway sends nothing at all. */
+const NEW_SESSION_REPLY_TIMEOUT_MS = 200;
 /**
  * It then dials a further gateway at this interval, plus one more for each gateway that answers and is still looking
  * for the owner. The earlier connections stay open, so a slow link or a slow lookup loses no progress.
@@ -146,6 +148,7 @@ export class Signalling {
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #retryTimer;
   #probeTime = -Infinity;
+  #messageTime = -Infinity;
   /** A bulk transfer counts as in progress until then, which is at most SILENCE_TIMEOUT_MS after its latest progress. */
   #transferEndTime = -Infinity;
   /** That of the first probe since the owner was last reported alive. */
@@ -402,6 +405,15 @@ export class Signalling {
     this.#sendToAll({ ping: { mediaSilent } });
   }
 
+  /**
+   * Call it while a session that may not know its standbys yet receives nothing.
+   * Only an offer through another gateway can then lead it to a new owner.
+   */
+  dialIfGatewayIsSilent() {
+    const isSilent = this.isJoined && this.#messageTime < this.#unansweredTime;
+    if (isSilent && performance.now() - this.#unansweredTime >= NEW_SESSION_REPLY_TIMEOUT_MS) this.dialIfDue();
+  }
+
   dialIfDue() {
     const now = performance.now();
     const waitingCount = this.#connections.filter(
@@ -485,6 +497,7 @@ export class Signalling {
       const cause = new SteadycallError('unreachable', `no reply to the join for ${ATTACH_TIMEOUT_MS} ms`);
       this.#replaceConnection(connection, cause);
     } else if (isJoined || !this.isJoined) {
+      this.#messageTime = performance.now();
       if (isFromLiveOwner(message)) this.#unansweredTime = Infinity;
       this.#handler.handleMessage(message);
       if (offer) this.#rejoin = undefined;

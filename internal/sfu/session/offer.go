@@ -130,7 +130,10 @@ func (s *Session) restartICE(holdTimeout time.Duration, probeCandidates ...media
 			s.sendOffer()
 		}
 	}
-	// A standby should know the credentials before the client's first check reaches it.
+	// A standby should know the credentials before the client's first check reaches it, unless media waits for this offer.
+	if !s.isNominated {
+		s.config.Loop.RunAfter(0, sendOnce)
+	}
 	s.config.RunAfterReplication(sendOnce)
 	s.config.Loop.RunAfter(credentialTimeout, sendOnce)
 }

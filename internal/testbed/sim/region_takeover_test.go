@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 )
 
@@ -39,4 +40,13 @@ faults: [{at: 8s, action: isolate, target: "region:us", recover_after: 4s}]}`)
 		t.Fatalf("both members are in region %d, expected one in each", verdict.Subjects[0].Region)
 	}
 	checkRange(t, "longest audio gap, ms", *result.Failover.AudioGapMaxMillis, 1, 900)
+}
+
+// Some of the late members have their keys at the fault, and no path to a standby.
+func TestMemberThatJoinsJustBeforeTheLossOfItsRegionDialsEarly(t *testing.T) {
+	t.Parallel()
+	scenario := fmt.Sprintf(regionalCallsScenario, goodLink, `{at: 8s, action: isolate, target: "region:eu", recover_after: 4s}`)
+	_, result := runHealthyScenario(t, strings.Replace(scenario, "size: 4, cameras: 0, links: link, regions: {eu: 1}, join: {over: 2s}",
+		"size: 12, cameras: 0, links: link, regions: {eu: 1}, join: {over: 7.6s}", 1))
+	checkRange(t, "longest audio gap, ms", *result.Failover.AudioGapMaxMillis, 1, 1550)
 }
