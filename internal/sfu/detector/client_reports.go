@@ -59,7 +59,7 @@ func (w *OwnerWatch) HasNewRegionLoss(watches iter.Seq[*OwnerWatch]) bool {
 // hasRegionalGap reports whether half of the clients that this node backs in the owner's region have reported a gap,
 // and whether that still holds without the clients of any one owner.
 func (w *OwnerWatch) hasRegionalGap(watches iter.Seq[*OwnerWatch]) bool {
-	if len(w.gapTimes) == 0 || w.peer.GetDelay() > gapReportWindow {
+	if len(w.gapTimes) == 0 || w.peer.GetDelay() > gapReportWindow || !w.hasFallenSilentWithPeer() {
 		return false
 	}
 	// An owner's surplus is the number of its clients that have reported, less that of the others.

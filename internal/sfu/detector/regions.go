@@ -114,5 +114,13 @@ func (w *OwnerWatch) probeRegion() {
 func (w *OwnerWatch) hasFailedWithRegion() bool {
 	c, region, delay := w.cluster, w.getRegion(), w.peer.GetDelay()
 	return region != c.Region && w.hasClientReport() && delay+tickTolerance >= SuspicionTimeout+c.Monitor.GetStarvationDelay() &&
-		c.Monitor.GetRunningTime().Sub(c.receiveTime) < delay-InquiryDelay && len(c.listRegionPeers(region)) > 1 && c.IsRegionSilent(region)
+		c.Monitor.GetRunningTime().Sub(c.receiveTime) < delay-InquiryDelay && c.IsRegionSilent(region) && w.hasFallenSilentWithPeer()
+}
+
+// hasFallenSilentWithPeer reports whether another node of the owner's silent region answered until about the same time.
+// Otherwise a pause of the owner alone explains that silence.
+func (w *OwnerWatch) hasFallenSilentWithPeer() bool {
+	return slices.ContainsFunc(w.cluster.listRegionPeers(w.getRegion()), func(peer *liveness.Peer) bool {
+		return peer != w.peer && peer.GetDelay() <= w.peer.GetDelay()+SuspicionTimeout
+	})
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/curvato/steadycall/internal/testbed/checker"
 )
 
 // regionalCallsScenario has only rooms within the region eu. It takes the links and the faults.
@@ -22,11 +24,7 @@ func TestGapsOfLossyLinksMoveNoRoomOfACutOffRegion(t *testing.T) {
 	t.Parallel()
 	const lossyLink = `{rtt: [60ms, 160ms], loss: 15%, burst_length: 4, down: {rate: 2Mbps}, up: {rate: 2Mbps}}`
 	verdict, _ := runHealthyScenario(t, fmt.Sprintf(regionalCallsScenario, lossyLink, `{at: 8s, action: isolate-peers, target: "region:eu", recover_after: 4s}`))
-	for _, subject := range verdict.Subjects {
-		if paths := subject.Record.Paths; len(paths) != 1 {
-			t.Errorf("%s: expected one path, actual %+v", subject.Identity, paths)
-		}
-	}
+	checkSinglePaths(t, verdict)
 }
 
 // The lost region has the store's majority, and one client.
@@ -49,4 +47,20 @@ func TestMemberThatJoinsJustBeforeTheLossOfItsRegionDialsEarly(t *testing.T) {
 	_, result := runHealthyScenario(t, strings.Replace(scenario, "size: 4, cameras: 0, links: link, regions: {eu: 1}, join: {over: 2s}",
 		"size: 12, cameras: 0, links: link, regions: {eu: 1}, join: {over: 7.6s}", 1))
 	checkRange(t, "longest audio gap, ms", *result.Failover.AudioGapMaxMillis, 1, 1550)
+}
+
+func TestBriefPauseOfARegionsOnlyNodeMovesNoRoom(t *testing.T) {
+	t.Parallel()
+	scenario := fmt.Sprintf(regionalCallsScenario, goodLink, `{at: 8s, action: pause, target: "sfu:busiest", recover_after: 400ms}`)
+	verdict, _ := runHealthyScenario(t, strings.Replace(scenario, "eu: 2,", "eu: 1,", 1))
+	checkSinglePaths(t, verdict)
+}
+
+func checkSinglePaths(t *testing.T, verdict *checker.Verdict) {
+	t.Helper()
+	for _, subject := range verdict.Subjects {
+		if paths := subject.Record.Paths; len(paths) != 1 {
+			t.Errorf("%s: expected one path, actual %+v", subject.Identity, paths)
+		}
+	}
 }
