@@ -3,6 +3,7 @@ package gateway
 import (
 	"hash/crc32"
 	"slices"
+
 	"github.com/curvato/steadycall/internal/cluster/wire"
 )
 

@@ -88,8 +88,8 @@ func (w *OwnerWatch) isLostWithRegion(address string) bool {
 	region := w.getRegion()
 	return region != w.cluster.Region && w.cluster.getRegion(address) == region && !w.isRecent(w.regionVerdictTime) &&
 		w.cluster.IsRegionSilent(region) && !slices.ContainsFunc(w.cluster.listRegionPeers(region), func(peer *liveness.Peer) bool {
-			return peer.AnsweredTime >= min(w.peer.GetSilenceStart(), w.suspicionTime)
-		})
+		return peer.AnsweredTime >= min(w.peer.GetSilenceStart(), w.suspicionTime)
+	})
 }
 
 // isRegionSuspected reports whether the owner is in another region, where no node has answered a later heartbeat than the owner's first unanswered one.
