@@ -18,8 +18,9 @@ func (s *Service) mayReadLocally(request *wire.Locate) bool {
 
 // readHeaderLocally saves a join the linearizable read, which across regions takes as long as a commit. An outdated
 // result decides nothing. A former owner denies the room or cannot commit, and the gateway then asks with LostEpoch.
-// The claim of an absent room compares every key that was read.
-func (l *lookup) readHeaderLocally() {
+// The claim of an absent room compares every key that was read. mayClaim is false after a conflict, which an outdated
+// member would otherwise repeat.
+func (l *lookup) readHeaderLocally(mayClaim bool) {
 	timeout := l.Loop.RunAfter(localReadTimeout, l.readHeader)
 	roster.ReadHeader(l.LocalReader, l.request.Room, func(header roster.Header, err error) {
 		if !timeout.IsSet() {
@@ -30,7 +31,7 @@ func (l *lookup) readHeaderLocally() {
 		case l.finishIfHeld():
 		case err == nil && header.Owner.Address != "":
 			l.finish(wire.Location{Owner: header.Owner})
-		case err == nil && !header.IsStored() && l.HasCapacity(l.request.SizeHint) && !l.Store.CheckEvidence(header, 0, ""):
+		case err == nil && mayClaim && !header.IsStored() && l.HasCapacity(l.request.SizeHint) && !l.Store.CheckEvidence(header, 0, ""):
 			l.header = header
 			l.Store.RaiseFloor(header.Floors.Deleted)
 			l.continueHistory()

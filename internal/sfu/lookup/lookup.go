@@ -165,6 +165,8 @@ func (l *lookup) claimRoom() {
 		l.grant = roster.Grant{}
 		l.Holder.ReleaseCapacity(expectedCount)
 		switch {
+		case errors.Is(err, roster.ErrConflict) && l.mayReadLocally(&l.request):
+			l.readHeaderLocally(false)
 		case errors.Is(err, roster.ErrConflict):
 			l.readHeader()
 		case err != nil:

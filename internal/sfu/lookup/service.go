@@ -112,7 +112,7 @@ func (s *Service) HandleLocate(address string, request *wire.Locate) {
 	case request.IsAdmitted && s.MustDeferRecovery != nil && s.MustDeferRecovery(len(s.lookups)-1):
 		l.finish(wire.Location{})
 	case s.mayReadLocally(request):
-		l.readHeaderLocally()
+		l.readHeaderLocally(true)
 	default:
 		l.readHeader()
 	}
