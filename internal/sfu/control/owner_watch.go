@@ -169,6 +169,20 @@ func (s *standbyRoom) CountCheckableClients() int {
 	return sliceutil.CountFunc(s.replica.ListMembers(), s.isCheckable)
 }
 
+// LacksSignalling implements detector.Clients.
+func (s *standbyRoom) LacksSignalling() (hasMedia bool) {
+	for _, state := range s.replica.ListMembers() {
+		if state.Session.Replica == nil || state.HasQuit() {
+			continue
+		}
+		if link := s.node.gateways.Get(state.GatewayAddress); link != nil && !link.IsBroken() && !link.IsSilent() && !state.HasClosedConnection {
+			return false
+		}
+		hasMedia = true
+	}
+	return hasMedia
+}
+
 // countOtherDrains returns the participants that this node is about to get from draining owners other than the one at address.
 func (n *Node) countOtherDrains(address string) (count int) {
 	for _, watch := range n.ownerWatches.ListValues() {

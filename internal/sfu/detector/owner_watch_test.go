@@ -57,6 +57,8 @@ type fixture struct {
 
 func (f *fixture) HasOpenSession() bool { return !f.hasNoMedia }
 
+func (f *fixture) LacksSignalling() bool { return false }
+
 func (f *fixture) CountCheckableClients() int {
 	if f.hasNoMedia {
 		return 0

@@ -16,6 +16,8 @@ type Clients interface {
 	HasOpenSession() bool
 	// CountCheckableClients returns the number of clients that are expected to answer this node's checks.
 	CountCheckableClients() int
+	// LacksSignalling reports whether clients have media, and no gateway that this node hears has a connection to one.
+	LacksSignalling() bool
 }
 
 // Replica is the evidence about one room for which this node holds a standby's grant.
@@ -83,6 +85,9 @@ func (r *Replica) advance(evidence ownerEvidence, store StoreState) Verdict {
 			w.requestExclusionProof()
 			hasFailed = w.hasExclusionProof()
 		}
+	}
+	if hasFailed && !isCertain && !isReported && peer.GetDelay() < unreachableClientsTimeout {
+		hasFailed = !r.canNoClientFollow()
 	}
 	r.updateFailureTime(hasFailed)
 	if hasFailed && r.hasTurn() && (isCertain || r.canReachClients()) {
@@ -192,4 +197,10 @@ func (r *Replica) hasMedia() bool { return r.hasRecentResponse() || r.clients.Ha
 // canReachClients reports whether a client has just answered this node, or none is expected to.
 func (r *Replica) canReachClients() bool {
 	return r.hasRecentResponse() || r.clients.CountCheckableClients() == 0
+}
+
+// canNoClientFollow reports whether the clients neither know this node nor can get its offer.
+// A takeover from an owner that is merely slow would end their media.
+func (r *Replica) canNoClientFollow() bool {
+	return r.clients.CountCheckableClients() == 0 && r.clients.LacksSignalling()
 }

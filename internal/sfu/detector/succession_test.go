@@ -14,6 +14,7 @@ import (
 type unknownClients struct{}
 
 func (unknownClients) HasOpenSession() bool       { return true }
+func (unknownClients) LacksSignalling() bool      { return false }
 func (unknownClients) CountCheckableClients() int { return 0 }
 
 func TestSecondStandbyWaitsLongerForABusyFirst(t *testing.T) {

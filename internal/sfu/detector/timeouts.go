@@ -25,6 +25,8 @@ const (
 	// It also exceeds the round trip by retransmissionMargin, because a lost segment or a full
 	// congestion window delays a reply by one round trip.
 	retransmissionMargin = 80 * time.Millisecond
+	// unreachableClientsTimeout applies while no client could follow a takeover. It leaves the second standby its turn within GrantLifetime.
+	unreachableClientsTimeout = 1500 * time.Millisecond
 	// successionDelay is how long the second standby waits for the first to take over. It adds to the gap
 	// when both the owner and the first have failed. With a shorter one, a busy first standby would cause two moves.
 	successionDelay = 150 * time.Millisecond
