@@ -80,9 +80,12 @@ export function installProbe({ camera, addresses, signallingDelayMs }) {
       ? probe.withheldNegotiation.push({ time: Date.now(), action })
       : action();
   window.WebSocket = class extends WebSocket {
-    /** @param {string | URL} url */
-    constructor(url) {
-      super(url);
+    /**
+     * @param {string | URL} url
+     * @param {string | string[]} [subprotocols] They carry an early join, which would bypass signallingDelayMs.
+     */
+    constructor(url, subprotocols) {
+      super(url, signallingDelayMs ? [] : subprotocols);
       probe.sockets.push(this);
       this.addEventListener('message', (event) => {
         if (!event.isTrusted) return;
