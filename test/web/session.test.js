@@ -54,6 +54,16 @@ test('a lasting selection of the second standby is followed, and so is the retur
   assert.deepEqual(listAppliedEpochs(), [1, 3, 1]);
 });
 
+test("a failed owner's late offer does not undo the move to its standby", async (context) => {
+  const { session, selectPort, listAppliedEpochs } = await startSession(context);
+  await selectPort(2, 1000);
+  const standby = { epoch: 2, addresses: ['127.0.0.1:2'] };
+  session.handleOffer({ sessionId: 1, generation: 10, epoch: 1, sdp: 'o=- 1 11', standby });
+  await runPendingTasks();
+  // The session version is the generation plus the epoch.
+  assert.deepEqual(listAppliedEpochs(), [1, 2, 11, 12]);
+});
+
 for (const hasLocalCandidate of [false, true]) {
   test(`remote candidates are repeated after gathering only without a local one: ${hasLocalCandidate}`, async (context) => {
     const { session } = await startSession(context);

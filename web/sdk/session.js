@@ -274,7 +274,8 @@ export class MediaSession {
     this.silenceReporter.handleOffer(offer);
     this.#standbys = listStandbyOffers(offer);
     this.#appliedEpoch = offer.epoch;
-    if (!isFirstOffer) return;
+    // The offer's node may have failed since it sent the offer.
+    if (!isFirstOffer) return this.#followOwner();
 
     const receivers = this.connection.getReceivers();
     this.#handler.handleReceivers(
