@@ -3,7 +3,7 @@
 ## Problem
 
 A core carried about 295 participants of `peak.yaml`, and the goal is 480. **It is still missed: the changes below gain 5 to 9%.**
-[media-cost.md](media-cost.md) has the earlier rounds. The tables that docs/performance.md has dropped are in that page at ed375955.
+[media-cost.md](media-cost.md) has the earlier rounds, and [message-cost.md](message-cost.md) a later one. The tables that docs/performance.md has dropped are in that page at ed375955.
 
 ## Method
 
