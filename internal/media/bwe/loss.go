@@ -111,8 +111,7 @@ func (l *lossModel) pollExcess(now eventloop.Time, capacity Bitrate) (delivered 
 func (l *lossModel) updatePolicedTime(now eventloop.Time, delivered Bitrate) {
 	// A sender that follows a cut at once and loses packets without a probe has another cause of loss.
 	isContinuous := l.runsTrials && now < l.policedUntil
-	// The first loss after a probe measures the burst allowance too, so the rate may seem higher.
-	isSameRate := delivered > l.policedRate.Scale(0.75) && delivered < l.policedRate.Scale(1.4) && delivered >= starvedCapacity
+	isSameRate := l.isPolicedRate(now, delivered)
 	if l.policedRate = delivered; !isSameRate || now.Sub(l.policedUntil) > 2*maxPolicedTime {
 		l.sameRateCount, l.policedTime = 0, min(l.policedTime, maxPolicedTime)
 	} else if now >= l.policedUntil {
@@ -132,6 +131,22 @@ func (l *lossModel) updatePolicedTime(now eventloop.Time, delivered Bitrate) {
 		l.policedTime = max(l.policedTime/2, minPolicedTime)
 	case !isContinuous:
 		l.policedTime = min(2*l.policedTime, maxPolicedTime)
+	}
+}
+
+// isPolicedRate reports whether the rate delivered at an excess is that of the previous one.
+// The first loss after a probe measures the burst allowance too, so the rate may seem higher.
+func (l *lossModel) isPolicedRate(now eventloop.Time, delivered Bitrate) bool {
+	const minRatio, maxRatio, maxRemoteRatio = 0.75, 1.4, 2
+	ratio := float64(delivered) / float64(max(l.policedRate, 1))
+	switch {
+	case delivered < starvedCapacity:
+		return false
+	case l.runsTrials:
+		return ratio > minRatio && ratio < maxRatio
+	default:
+		// A remote encoder overshoots further, and needs several cuts, of which only the last shows the policer's rate.
+		return now < l.policedUntil || ratio > minRatio && ratio < maxRemoteRatio
 	}
 }
 

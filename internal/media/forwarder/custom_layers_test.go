@@ -318,6 +318,19 @@ func TestUpperCameraLayersDoNotRestartRepeatedlyBehindAPolicer(t *testing.T) {
 	}
 }
 
+func TestRestartsBehindAConstantPolicerBecomeRare(t *testing.T) {
+	const duration, maxKeyCount = 2 * time.Minute, 30
+	up := newLink(500*bwe.Kbps, 0)
+	up.Policer = 300 * time.Millisecond
+	sender, _ := startCustomLayerCall(t, protocol.SourceCamera, cameraLayers, up)
+	sender.call.loop.RunFor(time.Minute)
+	sender.keyPictureCount = 0
+	sender.call.loop.RunFor(duration)
+	if sender.keyPictureCount > maxKeyCount {
+		t.Errorf("expected at most %d key pictures in %v, actual %d", maxKeyCount, duration, sender.keyPictureCount)
+	}
+}
+
 // startPolicedSimplePictureCall returns a camera that uses 20% of its target on the uplink up, which has a policer, and its viewer.
 func startPolicedSimplePictureCall(t *testing.T, up scenario.Link) (*testEncoder, *testClient) {
 	up.Policer = 300 * time.Millisecond
