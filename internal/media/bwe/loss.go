@@ -209,13 +209,3 @@ func (l *lossModel) discardEvidence() {
 	l.window = lossWindow{}
 	l.policer.resetScore()
 }
-
-// getPolicedLimit bounds the capacity of a remote sender's link after a policer has repeatedly dropped its packets.
-// Bursts pass on the policer's allowance at any rate, so the limit doubles only every 3 s.
-func (l *lossModel) getPolicedLimit(now eventloop.Time) Bitrate {
-	elapsed := now.Sub(l.policedUntil)
-	if l.runsTrials || l.policedTime.Seconds() < 2 || elapsed < 0 || elapsed.Seconds() > 18 {
-		return MaxEstimate
-	}
-	return l.policedRate.Scale(math.Exp2(elapsed.Seconds() / 3))
-}
