@@ -30,9 +30,6 @@ const (
 	minUncongestedTime = 500 * time.Millisecond
 	// MinLayerShare of its full bitrate is the lowest cap of an active layer.
 	MinLayerShare = 0.5
-	// minDrainingShare replaces it for a presenter's lowest layers until its overloaded uplink has drained, since
-	// they and their keyframes would fill a collapsed link.
-	minDrainingShare = 0.25
 	// topLayerDelay keeps the top camera layer off on an uplink that swings: a
 	// collapse under it fills the link's queue before the sender can react.
 	topLayerDelay = 15 * time.Second
@@ -232,11 +229,7 @@ func (c *encodingControl) fitTrack(now eventloop.Time, index int, encodings *[]p
 		}
 		next := protocol.Encoding{IsActive: isActive}
 		if isActive {
-			minShare := MinLayerShare
-			if c.isOverloaded && layer == 0 && c.uplink.tracks[1].isPublished {
-				minShare = minDrainingShare
-			}
-			bitrate := fullBitrate.Scale(min(float64(int(max(share, minShare)*bitrateSteps))/bitrateSteps, 1))
+			bitrate := fullBitrate.Scale(min(float64(int(max(share, MinLayerShare)*bitrateSteps))/bitrateSteps, 1))
 			if previous.MaxBitrate > 0 && !isUncongested {
 				bitrate = min(bitrate, bwe.Bitrate(previous.MaxBitrate))
 			}
