@@ -46,6 +46,16 @@ Each row has one change, before and after, on seeds from 201 or 301 that tuned n
 
 The last column follows from the change being in the node. Only the presenter was run in a browser. [FEC against omitted loss](bugs/go-camera-without-fec.md) is for the Go SDK alone, and [postponed upgrades](bugs/upgrade-stalls-tile.md) are for every receiver without a fallback stream.
 
+## On real processes
+
+`load` ran three kinds of room of two together for 40 s, on three busy cores and seeds 401 to 403. It alternated between f1522e6c and a build that also has other work of the same time. No run broke a promise.
+
+| Rooms | Stall before | Stall after | Mean quality | Mean delay p95, ms |
+|---|---|---|---|---|
+| Lossy | 22.9, 21.9, 24.4 | 7.3, 7.5, 11.3 | 42.3, 27.5 | 483, 400 |
+| VP9 SVC, with three falls from 4 Mbps to 350 kbps | 2.31, 1.87, 1.93 | 0.11, 0, 0 | 47.7, 46.2 | 330, 293 |
+| No fallback stream, on a downlink of 1,600 kbps | 0.66, 0.57, 0.91 | 0.07, 0.28, 0.32 | 60.4, 57.7 | 298, 290 |
+
 ## Chromium's screen does not follow its cap
 
 The synthetic encoder scales every frame with its cap, keyframes too. Chromium's first keyframe of a 540p screen is at the highest quantizer whatever the cap:
