@@ -62,6 +62,9 @@ func (d *downlink) rankTile(now eventloop.Time, t *tile, head *frames.Frame) eve
 		return t.queue[0].queueTime.Add(resumeBias)
 	case t.track.IsScreen():
 		delay := d.Estimate.GetDuration(len(head.Data)-t.getSentBytes()) + time.Duration(head.Temporal)*temporalBias
+		if t.layer == 0 {
+			delay = min(delay, maxLowestScreenDelay)
+		}
 		return max(t.queue[0].queueTime, now.Add(-maxScreenAgeCredit)).Add(delay)
 	default:
 		// This is the earliest deadline, except that a large frame does not hold up the small ones of other tiles.

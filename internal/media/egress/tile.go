@@ -94,6 +94,8 @@ type tile struct {
 	nextSlot  *videoSlot
 	// idleReplayID is the track's latest frame at the latest replay for an idle screen.
 	idleReplayID frames.ID
+	// hasBacklogKeyframe means that a keyframe has answered needsSmallerKeyframe, and none has found the queue empty since.
+	hasBacklogKeyframe bool
 	// confirmedPicture is the picture of an idle screen that the receiver is known to show, or zero.
 	confirmedPicture connection.ScreenPicture
 
@@ -183,8 +185,8 @@ func (t *tile) setTarget(now eventloop.Time, target allocator.Target, canBridge 
 	if target.Layer < 0 != (t.target.Layer < 0) {
 		t.pauseTime, t.noticeTime = now, now.Add(t.receiver.downlink.Estimator.PredictQueueDelay(now)+noticeMargin)
 	}
-	// The deadlines of its frames decide whether the link has room for a fallback stream.
-	canBridge = canBridge || t.isFallback()
+	// The deadlines of its frames decide whether the link has room for a fallback stream or a screen.
+	canBridge = canBridge || t.isFallback() || t.track.IsScreen()
 	if link := &t.receiver.downlink; target.Layer >= 0 && target.Layer < t.layer && t.target.Layer >= t.layer &&
 		t.layer <= t.getMaxLayer() && t.track.Layers[t.layer].IsAvailable && !link.IsCapped() {
 		t.backoff.HandleLowerTarget(now, t.layer, link.Estimate, link.Demand)
@@ -228,6 +230,10 @@ func (t *tile) canCarryChain(now eventloop.Time) bool {
 	}
 	if t.layer < 0 && t.target.Layer >= 0 {
 		limit = max(limit, min(now.Sub(max(t.stopTime, t.pauseTime))/2, longestReplayTime))
+	}
+	// The replay replaces the screen's own queue.
+	if t.track.IsScreen() && t.sent.Clock != nil {
+		limit = extraScreenSlack + link.Estimate.GetDuration(t.queuedBytes)
 	}
 	if t.isStoppedOnIdleScreen(now) {
 		limit = math.MaxInt64
@@ -278,9 +284,9 @@ func (t *tile) getKeyframeUrgency(now eventloop.Time) keyframe.Urgency {
 		return keyframe.Outage
 	case t.isRestoring(now) && (t.layer < 0 || t.hasPictureLoss), t.isFallback() && t.layer < 0 && !t.parent.track.HasLargeAudience():
 		return keyframe.Recovery
-	case t.layer < 0 && t.getSharp().paused == protocol.PauseDownlink && now.Sub(t.pauseTime) < ingest.ResumeWait:
+	case t.layer < 0 && t.getSharp().paused == protocol.PauseDownlink && now.Sub(t.pauseTime) < ingest.ResumeWait && !t.track.IsScreen():
 		return keyframe.Upgrade
-	case t.layer < 0 || t.layer > t.target.Layer || t.hasPictureLoss ||
+	case t.layer < 0 || t.layer > t.target.Layer || t.hasPictureLoss || t.needsSmallerKeyframe(now) ||
 		t.track.Sender != nil && t.track.NeedsKeyframe(now, &t.track.Layers[t.layer]):
 		return keyframe.Recovery
 	case t.layer < t.target.Layer || t.nextSlot != nil || t.view.swap.speaker == t:
@@ -324,6 +330,7 @@ func (t *tile) offerFrame(now eventloop.Time, f *frames.Frame) {
 			}
 			return
 		}
+		t.recordScreenKeyframe(now)
 		t.dropFramesAfter(now, f)
 		// A keyframe that is smaller than the backlog ahead of it shows a picture sooner without that backlog.
 		// After a takeover, a fallback stream often has two: one for the sender's change of path, and one for the request.
@@ -414,6 +421,9 @@ func (t *tile) peekFrame(now eventloop.Time) *frames.Frame {
 func (t *tile) isOverdue(now eventloop.Time, f *frames.Frame) bool {
 	if t.isFallback() && f.Temporal > 0 {
 		return !t.receiver.downlink.needsUpperFrame(now, t, f, 0)
+	}
+	if t.endsScreenBridge(now, f) {
+		return true
 	}
 	startTime := t.queue[0].queueTime
 	if f.Temporal == 0 {

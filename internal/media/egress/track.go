@@ -100,7 +100,7 @@ func (t *tile) getScreenLimit(now eventloop.Time) bwe.Bitrate {
 	switch {
 	case !t.track.IsScreen() || t.target.Layer < 0 && t.paused != protocol.PauseDownlink || t.receiver.Presence.IsUnreachable:
 		return 0
-	case t.target.Layer == 0 && (t.layer != 0 || t.isRestoring(now)):
+	case t.target.Layer == 0 && (t.layer != 0 || t.isRestoring(now) || t.needsSmallerKeyframe(now)):
 		return ingest.RoundScreenLimit(link.Estimate.Scale(ingest.ScreenKeyframeShare))
 	default:
 		bitrate := link.Estimate.Scale(screenLinkShare) - audio.StreamBitrate
