@@ -231,10 +231,6 @@ func (t *tile) canCarryChain(now eventloop.Time) bool {
 	if t.layer < 0 && t.target.Layer >= 0 {
 		limit = max(limit, min(now.Sub(max(t.stopTime, t.pauseTime))/2, longestReplayTime))
 	}
-	// The replay replaces the screen's own queue.
-	if t.track.IsScreen() && t.sent.Clock != nil {
-		limit = extraScreenSlack + link.Estimate.GetDuration(t.queuedBytes)
-	}
 	if t.isStoppedOnIdleScreen(now) {
 		limit = math.MaxInt64
 	}
@@ -284,7 +280,7 @@ func (t *tile) getKeyframeUrgency(now eventloop.Time) keyframe.Urgency {
 		return keyframe.Outage
 	case t.isRestoring(now) && (t.layer < 0 || t.hasPictureLoss), t.isFallback() && t.layer < 0 && !t.parent.track.HasLargeAudience():
 		return keyframe.Recovery
-	case t.layer < 0 && t.getSharp().paused == protocol.PauseDownlink && now.Sub(t.pauseTime) < ingest.ResumeWait && !t.track.IsScreen():
+	case t.layer < 0 && t.getSharp().paused == protocol.PauseDownlink && now.Sub(t.pauseTime) < ingest.ResumeWait:
 		return keyframe.Upgrade
 	case t.layer < 0 || t.layer > t.target.Layer || t.hasPictureLoss || t.needsSmallerKeyframe(now) ||
 		t.track.Sender != nil && t.track.NeedsKeyframe(now, &t.track.Layers[t.layer]):
