@@ -85,6 +85,14 @@ func (r *Receiver) HandleConnection(audible []*ingest.Microphone) {
 	r.downlink.Pacer.HoldUntil(r.ConnectionTime.Add(r.downlink.overlapDuration))
 }
 
+// HandleICERestart forbids the retransmission of the present keyframes. A restart can select a standby's pair for a
+// moment, which resets the client's decoders, so it would show the pictures since those keyframes again.
+func (r *Receiver) HandleICERestart() {
+	for _, slot := range r.view.slots {
+		slot.hasResentChain = true
+	}
+}
+
 func (r *Receiver) canHear(source *ingest.Microphone) bool {
 	return r.IsConnected && r.Config.Rights.CanSubscribe && r.Config.MemberID != source.GetMemberID()
 }

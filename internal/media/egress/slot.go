@@ -27,7 +27,7 @@ type videoSlot struct {
 	keyframeTime eventloop.Time
 	// keyframeSequence is the transport sequence number of the latest keyframe's first packet.
 	keyframeSequence int64
-	// hasResentChain means that a picture loss has had that keyframe retransmitted.
+	// hasResentChain means that a picture loss has had that keyframe retransmitted, or must not.
 	hasResentChain bool
 	// keyframePacketCount is the packets of the latest keyframe that feedback has not acknowledged.
 	keyframePacketCount int

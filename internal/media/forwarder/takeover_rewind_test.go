@@ -144,3 +144,19 @@ func TestProbeThatRepeatsOldKeyframeIsIgnoredByAnotherPartitionAfterTakeover(t *
 	call.selectPartition(0)
 	checkStaleProbeIsIgnored(t, sender.testClient, receiver)
 }
+
+func TestDecoderResetInAnICERestartAfterATakeoverRewindsNoTile(t *testing.T) {
+	sender, previous := startSteeredCall(t, goodLink, 180)
+	call := sender.call
+	call.loop.RunFor(5 * time.Second)
+	replica := previous.participant.GetReplica()
+	receiver := call.addClient(clientConfig{capabilities: allCapabilities, up: goodLink, down: goodLink, replica: &replica})
+	receiver.subscribe(sender.testClient, 180)
+	call.loop.RunFor(600 * time.Millisecond)
+	receiver.participant.HandleICERestart()
+	receiver.receiver.SetEpoch(testEpoch + 1)
+	receiver.receiver.SetEpoch(testEpoch)
+	call.loop.RunFor(time.Second)
+	receiver.expectLayer(time.Second, 0, frameRate-10)
+	expectNoRewind(t, receiver.pictures)
+}

@@ -81,6 +81,9 @@ func (w *Worker) dispatchRequest(source ice.Endpoint, request ice.Message, packe
 		w.totals.Dropped.Authentication++
 		return false
 	}
+	if s.isConnected && s.agent.IsRestartCheck(request) {
+		s.participant.HandleICERestart()
+	}
 	// Only an authentic check is charged, so that a forged one cannot displace the client's media.
 	s.limiter.admitPacket(w.config.Loop.Now(), len(packet))
 	if w.endpoints.findSession(source) != s {

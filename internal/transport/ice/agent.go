@@ -185,6 +185,12 @@ func (a *Agent) HandleRequest(source Endpoint, request Message) bool {
 	return true
 }
 
+// IsRestartCheck reports whether an authentic request belongs to a later generation than the path.
+func (a *Agent) IsRestartCheck(request Message) bool {
+	generation := a.findGeneration(request.LocalUsername)
+	return generation != nil && generation.Generation > a.path.Generation
+}
+
 // HandleResponse takes the response that the Codec has just decoded, and
 // reports whether it was an authentic answer to a check or to one of its retransmissions.
 func (a *Agent) HandleResponse(source Endpoint, response Message) bool {
