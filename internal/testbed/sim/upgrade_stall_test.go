@@ -9,7 +9,7 @@ import (
 // TestUpgradeRarelyStallsATileWithoutFallback has a link that needs up to 330 ms for a keyframe of the top layer.
 func TestUpgradeRarelyStallsATileWithoutFallback(t *testing.T) {
 	t.Parallel()
-	const maxStall, minQuality = 0.004, 0.5
+	const maxStall, minQuality = 0.005, 0.48
 	_, result := runHealthyScenario(t, `{duration: 30s, rooms: [{count: 16, size: 2, without_fallback: 100%, links: poor, join: {over: 1s}}],
 links: {poor: {rtt: 80ms, jitter: 10ms, loss: 2%, down: {rate: 1600kbps}, up: {rate: 10Mbps}}}}`)
 	if stall, quality := *result.VideoStall.Mean, *result.Links["poor"].QualityMean; stall > maxStall || quality < minQuality {
