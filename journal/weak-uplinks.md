@@ -39,6 +39,7 @@ Each row has one change, before and after, on seeds from 201 or 301 that tuned n
 | No requests for packets before an arriving keyframe, behind a queue | Start, 32 | 5.7, 4.9 | 9.4, 8.7 | 55.9, 56.4 | 402, 375 | Yes |
 | The same | Step, 10 | 5.2, 5.0 | 6.6, 5.9 | 54.3, 54.6 | 440, 433 | |
 | The same | Presenters, 32 | 1.16, 1.26, each ±0.08 | 2.0, 3.0 | 55.1, 55.2 | 364, 366 | |
+| The same | The whole mix with presenters, 3 | 0.91, 0.92; worst 1% 5.7, 5.7 | 1.0, 1.0 | 46.3, 46.6 on weak links | 298, 298 | |
 | [A tile leaves a layer that is often late](bugs/lossy-path-keeps-top-layer.md) | Lossy, 8 | 20.8, 5.1 | 23.0, 7.2 | 47.1, **29.7** | 477, 381 | Yes |
 | The same | 160 ms and 4% loss, 8 | 5.9, 5.5 | 6.9, 6.9 | 57.2, 54.9 | 395, 391 | |
 | [A constant policer is recognized](bugs/uplink-policer-backoff.md) | A presenter behind 500 kbps, 12 | 5.6, 4.3 | 15.7, 9.7 | 56.6, 59.6 | 836, 575 | Yes |
