@@ -1,5 +1,6 @@
 > Commit a0b6490 has the code of the passages that it added to this entry ("Not done at first", "The simulator was one round trip too fast", "Four round trips", "The stall at the start of a tile").
 > That code is not in the product. `git diff 7f5a4ee a0b6490 -- journal/session-setup.md` shows the passages.
+> [join-round-trips.md](join-round-trips.md) says how the product has since got the False Start and the early join.
 
 # From the join to the first audio
 
