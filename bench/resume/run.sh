@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Kills two of three gateways while the third has a fraction of a core, and prints how the survivor takes the clients.
 # The members have only signalling, and the nodes are in three regions. Needs Linux, jq, curl and about 12 cores.
-# Usage: [NODES=150] [SPINNERS=5] [SEED=1] [BINARY=path] bench/resume/run.sh MEMBER_COUNT
+# Usage: [NODES=150] [SPINNERS=1] [SEED=1] [BINARY=path] bench/resume/run.sh MEMBER_COUNT
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 member_count=$1 kill_seconds=25 seconds=65
@@ -21,7 +21,7 @@ start_shards 4 "$start_time" "$scenario"
 sleep_until "$start_time + $kill_seconds - 2"
 core=$(($(nproc) - 1))
 taskset --all-tasks --cpu-list --pid "$core" "${gateway_pids[0]}" >/dev/null
-for _ in $(seq "${SPINNERS:-5}"); do timeout $((seconds - kill_seconds)) taskset --cpu-list "$core" bash -c 'while :; do :; done' & done
+for _ in $(seq "${SPINNERS:-1}"); do timeout $((seconds - kill_seconds)) taskset --cpu-list "$core" bash -c 'while :; do :; done' & done
 sleep_until "$start_time + $kill_seconds"
 kill -KILL "${gateway_pids[@]:1}"
 

@@ -32,10 +32,11 @@ type Monitor struct {
 	// Responder follows the ticks. A node also reports the probes of its workers to it.
 	Responder Responder
 
-	loop       *eventloop.Loop
-	network    wire.Network
-	peers      sorted.Map[string, *Peer]
-	probes     []*witnessProbe
+	loop    *eventloop.Loop
+	network wire.Network
+	peers   sorted.Map[string, *Peer]
+	// probes is by the address that is probed.
+	probes     map[string][]*witnessProbe
 	handleTick func()
 	timer      *eventloop.Timer
 	nextTick   eventloop.Time
@@ -91,7 +92,7 @@ type heartbeat struct {
 // New returns a Monitor that calls handleTick every TickInterval.
 func New(loop *eventloop.Loop, network wire.Network, handleTick func()) *Monitor {
 	monitor := &Monitor{loop: loop, network: network, handleTick: handleTick, nextTick: loop.Now().Add(TickInterval)}
-	monitor.exits = map[string]announcedExit{}
+	monitor.exits, monitor.probes = map[string]announcedExit{}, map[string][]*witnessProbe{}
 	monitor.Responder.setTickTime(monitor.nextTick)
 	monitor.timer = loop.RunAfter(TickInterval, monitor.runTick)
 	return monitor
@@ -166,7 +167,7 @@ func (p *Peer) removeAnswered(sendTime eventloop.Time) {
 
 // HandleDisconnect takes the failure of the connection to address.
 func (m *Monitor) HandleDisconnect(address string) {
-	m.finishProbes(func(probe *witnessProbe) bool { return probe.request.Address == address }, wire.VerdictClosed)
+	m.finishProbes(address, func(*witnessProbe) bool { return true }, wire.VerdictClosed)
 	if peer := m.peers.Get(address); peer != nil && !peer.IsClosed {
 		peer.IsClosed, peer.closeTime = true, m.loop.Now()
 		peer.SendHeartbeat()

@@ -38,7 +38,7 @@ func (m *Monitor) HandleWitnessRequest(requester string, request *wire.WitnessRe
 	probe.deadline = m.GetRunningTime().Add(WitnessTimeout + m.GetRoundTrip(request.Address))
 	// The requester relies on WitnessTimeout passing between its request and VerdictSilent.
 	probe.timer = m.RunAfter(max(0, WitnessTimeout-requesterRoundTrip), func() { m.checkProbe(probe) })
-	m.probes = append(m.probes, probe)
+	m.probes[request.Address] = append(m.probes[request.Address], probe)
 	m.network.Send(request.Address, &wire.Envelope{Heartbeat: &wire.Heartbeat{SendTime: probe.sendTime}})
 }
 
@@ -52,7 +52,7 @@ func (m *Monitor) checkProbe(probe *witnessProbe) {
 		probe.timer = m.RunAfter(remaining, func() { m.checkProbe(probe) })
 		return
 	}
-	m.finishProbes(func(other *witnessProbe) bool { return other == probe }, wire.VerdictSilent)
+	m.finishProbes(probe.request.Address, func(other *witnessProbe) bool { return other == probe }, wire.VerdictSilent)
 }
 
 // RunAfter calls callback once delay has passed on the clock of GetRunningTime.
@@ -70,13 +70,11 @@ func (m *Monitor) RunAfter(delay time.Duration, callback func()) *eventloop.Time
 }
 
 func (m *Monitor) finishAnsweredProbes(address string, sendTime eventloop.Time) {
-	m.finishProbes(func(probe *witnessProbe) bool {
-		return probe.request.Address == address && sendTime >= probe.sendTime
-	}, wire.VerdictAlive)
+	m.finishProbes(address, func(probe *witnessProbe) bool { return sendTime >= probe.sendTime }, wire.VerdictAlive)
 }
 
-func (m *Monitor) finishProbes(isFinished func(*witnessProbe) bool, verdict wire.Verdict) {
-	m.probes = slices.DeleteFunc(m.probes, func(probe *witnessProbe) bool {
+func (m *Monitor) finishProbes(address string, isFinished func(*witnessProbe) bool, verdict wire.Verdict) {
+	remaining := slices.DeleteFunc(m.probes[address], func(probe *witnessProbe) bool {
 		if !isFinished(probe) {
 			return false
 		}
@@ -84,4 +82,9 @@ func (m *Monitor) finishProbes(isFinished func(*witnessProbe) bool, verdict wire
 		m.network.Send(probe.requester, &wire.Envelope{WitnessReply: &wire.WitnessReply{Request: probe.request, Verdict: verdict}})
 		return true
 	})
+	if len(remaining) > 0 {
+		m.probes[address] = remaining
+	} else {
+		delete(m.probes, address)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"path"
+	"sync/atomic"
 
 	"github.com/curvato/steadycall/internal/gateway"
 	"github.com/curvato/steadycall/internal/gateway/assets"
@@ -44,7 +45,11 @@ func Run(ctx context.Context, process *role.Process) error {
 		ExpectsData:    process.Config.Store.ExpectsData,
 	})
 	peer.Start(core)
-	go watchSaturation(ctx, compressionSlots, func(isSaturated bool) { peer.Runner.Post(func() { core.SetSaturated(isSaturated) }) })
+	var hasRefused atomic.Bool
+	go watchSaturation(ctx, compressionSlots, func(isSaturated bool) {
+		isSaturated = hasRefused.Swap(false) || isSaturated
+		peer.Runner.Post(func() { core.SetSaturated(isSaturated) })
+	})
 	getStatus := func(ctx context.Context) (monitoring.Status, error) {
 		status, err := role.CallLoop(ctx, peer.Runner, func(done func(gateway.Status)) { done(core.GetStatus()) })
 		return monitoring.Status{Address: settings.ClusterAdvertise, IsReady: status.IsReady, IsStoreReachable: peer.Store.IsConnected(), Gateway: &status}, err
@@ -67,7 +72,7 @@ func Run(ctx context.Context, process *role.Process) error {
 		},
 	})
 	monitoring.AddProbes(routes, getStatus)
-	pacing := &tcp.Pacing{MaxOpenCount: maxOpenCount, Post: peer.Runner.Post}
+	pacing := &tcp.Pacing{MaxOpenCount: maxOpenCount, Post: peer.Runner.Post, HandleRefusal: func() { hasRefused.Store(true) }}
 	public, err := process.ServeHTTP("gateway.listen", settings.Listen, process.PublicTLS, pacing, routes)
 	if err != nil {
 		return err

@@ -75,7 +75,7 @@ func (d *drain) moveRooms() {
 		if r.Roster.IsEmpty() && r.Roster.GetOutbox().IsEmpty() {
 			r.ReleaseIfSettled()
 		} else if target := r.Standbys.GetMoveTarget(); d.plan.IsComplete() && r.move == nil && target != nil &&
-			!r.isMovePostponed(target) && (!isFlushing || !r.Roster.GetOutbox().IsAdvancing()) {
+			!r.isMovePostponed(target) && !r.wouldStrandClient(target) && (!isFlushing || !r.Roster.GetOutbox().IsAdvancing()) {
 			r.startMove()
 			r.Advance()
 		}

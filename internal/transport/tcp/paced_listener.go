@@ -12,6 +12,8 @@ const (
 	// maxUnconfirmedCount is the number of connections that a server takes for each round through its work queue.
 	// A lower one shortens that queue under overload, and admits fewer clients while other work makes it long.
 	maxUnconfirmedCount = 64
+	// maxWait is two thirds of the time after which the SDKs give a silent connection up.
+	maxWait = 2 * time.Second
 	// acceptRetryInterval spaces the accept calls that fail, as when the host has no file descriptors.
 	acceptRetryInterval = 100 * time.Millisecond
 )
@@ -22,6 +24,8 @@ type Pacing struct {
 	MaxOpenCount int
 	// Post calls callback once the server has done the work that it has now. It must not block.
 	Post func(callback func())
+	// HandleRefusal follows the closing of each connection that has not been served. It must not block.
+	HandleRefusal func()
 }
 
 // pacedListener yields connections only as fast as its server works, and the newest first. Clients give up after a
@@ -34,9 +38,14 @@ type pacedListener struct {
 	mutex sync.Mutex
 	// changed signals a change of the remaining fields.
 	changed          sync.Cond
-	waiting          []*Conn
+	waiting          []waitingConn
 	unconfirmedCount int
 	isClosed         bool
+}
+
+type waitingConn struct {
+	*Conn
+	acceptTime time.Time
 }
 
 // PaceListener takes over source, which must be a result of Listen.
@@ -67,12 +76,19 @@ func (l *pacedListener) addConnection(added *Conn) {
 	added.handleClose = sync.OnceFunc(func() { l.openCount.Add(-1) })
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.waiting = append(l.waiting, added)
-	if l.openCount.Add(1) > int64(l.pacing.MaxOpenCount) {
+	l.waiting = append(l.waiting, waitingConn{added, time.Now()})
+	l.openCount.Add(1)
+	l.refuseOldest()
+	l.changed.Signal()
+}
+
+// refuseOldest closes the connections that are over the limit or have waited too long. It needs the mutex.
+func (l *pacedListener) refuseOldest() {
+	for len(l.waiting) > 0 && (l.openCount.Load() > int64(l.pacing.MaxOpenCount) || time.Since(l.waiting[0].acceptTime) > maxWait) {
 		_ = l.waiting[0].Close() // The client dials again.
 		l.waiting = l.waiting[1:]
+		l.pacing.HandleRefusal()
 	}
-	l.changed.Signal()
 }
 
 func (l *pacedListener) closeWaiting() {
@@ -88,7 +104,7 @@ func (l *pacedListener) closeWaiting() {
 // Accept implements net.Listener.
 func (l *pacedListener) Accept() (net.Conn, error) {
 	l.mutex.Lock()
-	for !l.isClosed && (len(l.waiting) == 0 || l.unconfirmedCount == maxUnconfirmedCount) {
+	for l.refuseOldest(); !l.isClosed && (len(l.waiting) == 0 || l.unconfirmedCount == maxUnconfirmedCount); l.refuseOldest() {
 		l.changed.Wait()
 	}
 	if l.isClosed {
@@ -96,8 +112,8 @@ func (l *pacedListener) Accept() (net.Conn, error) {
 		return nil, net.ErrClosed
 	}
 	lastIndex := len(l.waiting) - 1
-	newest := l.waiting[lastIndex]
-	l.waiting[lastIndex], l.waiting = nil, l.waiting[:lastIndex]
+	newest := l.waiting[lastIndex].Conn
+	l.waiting[lastIndex], l.waiting = waitingConn{}, l.waiting[:lastIndex]
 	l.unconfirmedCount++
 	l.mutex.Unlock()
 	l.pacing.Post(l.confirmConnection)

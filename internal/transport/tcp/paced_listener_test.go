@@ -4,22 +4,24 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 )
 
 // pacedServer is a server whose work queue advances only when the test takes a callback from it.
 type pacedServer struct {
-	t         *testing.T
-	listener  *pacedListener
-	callbacks chan func()
+	t            *testing.T
+	listener     *pacedListener
+	callbacks    chan func()
+	refusalCount atomic.Int32
 }
 
 func startPacedServer(t *testing.T, maxOpenCount int) *pacedServer {
 	source, err := Listen("127.0.0.1:0")
 	requireNoError(t, err)
 	server := &pacedServer{t: t, callbacks: make(chan func(), 2*maxUnconfirmedCount)}
-	pacing := Pacing{MaxOpenCount: maxOpenCount, Post: func(callback func()) { server.callbacks <- callback }}
+	pacing := Pacing{MaxOpenCount: maxOpenCount, Post: func(callback func()) { server.callbacks <- callback }, HandleRefusal: func() { server.refusalCount.Add(1) }}
 	server.listener = PaceListener(source, pacing).(*pacedListener)
 	t.Cleanup(func() { _ = server.listener.Close() })
 	return server
@@ -90,6 +92,20 @@ func TestLongestWaitingConnectionIsClosedAtTheLimit(t *testing.T) {
 	_ = served.Close() // It must not count twice.
 	server.acceptClient(server.dialClient())
 	checkClosedByServer(t, server.dialClient())
+}
+
+func TestConnectionThatHasWaitedTooLongIsRefused(t *testing.T) {
+	server := startPacedServer(t, 1000)
+	expired := server.dialClient()
+	server.waitForOpenCount(1)
+	server.listener.mutex.Lock()
+	server.listener.waiting[0].acceptTime = time.Now().Add(-2 * maxWait)
+	server.listener.mutex.Unlock()
+	server.acceptClient(server.dialClient())
+	checkClosedByServer(t, expired)
+	if actual := server.refusalCount.Load(); actual != 1 {
+		t.Errorf("%d refusals were reported, expected 1", actual)
+	}
 }
 
 func TestCloseEndsTheWaitingConnectionsAndAccept(t *testing.T) {
