@@ -195,7 +195,7 @@ func (m *Mesh) acceptConnections() {
 	for m.ctx.Err() == nil {
 		socket, err := m.listener.Accept()
 		if err == nil {
-			go m.serveAccepted(socket)
+			go m.serveAccepted(socket, m.reserveHandshake())
 		} else if m.ctx.Err() == nil {
 			m.config.Logger.Warn("cannot accept a cluster connection", "error", err)
 			time.Sleep(acceptRetryInterval)
@@ -203,20 +203,21 @@ func (m *Mesh) acceptConnections() {
 	}
 }
 
-// waitForHandshake reports whether an inbound connection has got its turn.
-func (m *Mesh) waitForHandshake() bool {
-	ctx, cancel := context.WithTimeout(m.ctx, maxHandshakeDelay)
-	defer cancel()
-	if m.handshakeLimiter.Wait(ctx) != nil {
-		// A prompt close would look like the end of this process, and bring the next dial sooner.
-		<-ctx.Done()
-		return false
+// reserveHandshake returns the delay until the next inbound connection's turn. Over maxHandshakeDelay, it has none.
+// Only one goroutine may call it: the limiter counts an interval twice if its callers' times are out of order.
+func (m *Mesh) reserveHandshake() time.Duration {
+	now := time.Now()
+	reservation := m.handshakeLimiter.ReserveN(now, 1)
+	delay := reservation.DelayFrom(now)
+	if delay > maxHandshakeDelay {
+		reservation.CancelAt(now)
 	}
-	return true
+	return delay
 }
 
-func (m *Mesh) serveAccepted(socket net.Conn) {
-	if !m.waitForHandshake() {
+func (m *Mesh) serveAccepted(socket net.Conn, delay time.Duration) {
+	// A prompt close would look like the end of this process, and bring the next dial sooner.
+	if time.Sleep(min(delay, maxHandshakeDelay)); delay > maxHandshakeDelay {
 		m.config.Logger.Debug("too many new cluster connections", "remote", socket.RemoteAddr().String())
 		_ = socket.Close()
 		return
