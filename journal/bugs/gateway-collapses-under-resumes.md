@@ -1,0 +1,25 @@
+# A gateway never recovered from a burst of resumes
+
+**Found by** the [run at full size](../full-size-run.md).
+
+**How it showed.** The loss of a region sent 25,000 clients to 18 gateways that had 2,700 each, and about half of their CPU free. Within 3 s none answered its metrics. Within 15 s they had used their 20,000 files, and their connections to the nodes kept breaking. They served almost nobody 70 s later.
+
+**Cause.** Four things fed each other.
+
+1. Each lookup of a room read the registry once for each of 400 nodes. That was 55% of the loop's time.
+2. The loop took every new connection at once, so one pass lasted seconds, and heartbeats wait for the end of a pass.
+3. The connected clients missed their heartbeats for 3 s, and dialled too. After 5 s the nodes closed their connections, and every attachment started again.
+4. Connections were served in order, so most clients had given up before their turn.
+
+**Fix.** A gateway serves the clients that it has before it takes more. Its listener yields 64 connections for each round through the loop's queue, the newest first, and closes those that have waited 2 s. It leaves an eighth of the files to the nodes and the store.
+While it closes any, it tells the nodes that it is saturated, so they time none of its members out. A lookup uses a list of each region's nodes, and a witness finds its probes by address.
+
+| Option | Verdict |
+|---|---|
+| Stop accepting, and leave the connections in the kernel's queue | Not built. That queue is in order: with 4,096 entries and 1,000 served a second, every client would time out before its turn. |
+| A longer backoff in the SDKs | Not built. It would delay rejoins, and clients of the earlier SDKs would still dial. |
+| Newest first, without the 2 s limit or the report of saturation | The first fix. The gateway kept its nodes and up to 6,000 clients, but held 17,700 files. Since it now looked healthy, 204 to 845 of the members that it could not serve timed out, against none before. |
+
+My first experiment gave the survivor 12,000 clients and about a third of a core. Their heartbeats alone need more, so no gateway could have carried them. The old one then served almost none.
+
+**Tests.** `internal/transport/tcp/paced_listener_test.go`. The collapse itself needs processes and a starved core, so it is a benchmark: `bench/resume/run.sh`.
