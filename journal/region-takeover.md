@@ -59,7 +59,15 @@ Both still sent it within 7 ms after 35 s of idling. The page notices a gap 100 
 
 The three changes above, alone on seeds 1 to 4, gave the whole gain in the medians: from 400 to 530 ms down to 261 to 280, and from 697 to 777 down to 492 to 550. They were not measured apart.
 
-Other faults, with 40 rooms on eight nodes in three regions, and seeds 101 to 104. The partition is that of the scenario above.
+Real browsers: five Chromium and two Firefox pages in one audio call on `steadycall dev --regions us,eu,in`, which has no delay between regions, on four cores. Every process of the call's region was stopped. Three runs each, in turn:
+
+| | Takeover, ms | The pages' audio gaps, ms |
+|---|---|---|
+| Before | 418, 416, 439 | 568 to 719 |
+| After | 215, 279, 244 | 393 to 607 |
+| The new servers with the SDK of 0ebace08 | 402, 376, 386 | 512 to 633 |
+
+Other faults in `sim`, with 40 rooms on eight nodes in three regions, and seeds 101 to 104. The partition is that of the scenario above.
 
 | Fault | Before | After |
 |---|---|---|
@@ -74,6 +82,9 @@ Other faults, with 40 rooms on eight nodes in three regions, and seeds 101 to 10
 
 **That last row is the price.** A region now tolerates as short a pause as a single node does. No takeover within 0.3 s can avoid it.
 A wrong first version also moved the rooms of a region's only node after a pause of 330 ms; hence the second silent node in rule 1.
+
+`search` on seeds 4500001 to 4500200 had one failure before and after with `--regions --requests`, 9 and 8 with `--spread --extended` too, and none with `--limited-cpu`.
+None was a wrong answer. The only seed that fails only now, 4500139, has an echo that is 5 s late in a room over its data budget, 37 s after the last fault.
 
 ## Members who have just joined
 
