@@ -491,9 +491,11 @@ test('Chromium keeps a peer connection that has failed during an outage', async 
   const descriptor = Object.getOwnPropertyDescriptor(globalThis, 'navigator');
   Object.defineProperty(globalThis, 'navigator', { value: { userAgent: 'Chrome/140' }, configurable: true });
   context.after(() => Object.defineProperty(globalThis, 'navigator', descriptor ?? { value: undefined }));
+  listener.path.hasPackets = false;
+  await listener.runFor(18_000);
   listener.connection.connectionState = 'failed';
   listener.connection.dispatchEvent(new Event('connectionstatechange'));
-  assert.deepEqual(listener.requests, []);
+  assert.deepEqual(new Set(listener.requests.map(({ keepSession }) => keepSession)), new Set([true]));
 });
 
 test('closing stops the worker and every request', async (context) => {

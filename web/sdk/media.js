@@ -245,8 +245,8 @@ export class MediaSupervisor {
         watchdog.handleConnectivity(performance.now());
       // After an ICE restart of a failed connection, Firefox receives and reports `connected`, but sends no SRTP.
       // Chromium reports `failed` about 18 s into an outage, and continues after it.
-      const isChromium = globalThis.navigator?.userAgent?.includes('Chrome/');
-      if (connection.connectionState === 'failed' && watchdog.isConnected && !isChromium)
+      const mayContinue = watchdog.isRejoining && globalThis.navigator?.userAgent?.includes('Chrome/');
+      if (connection.connectionState === 'failed' && watchdog.isConnected && !mayContinue)
         watchdog.handleFailure(performance.now(), 'connect-failure');
     });
     this.#session = session;
