@@ -57,6 +57,17 @@ export function installProbe({ camera, addresses, signallingDelayMs }) {
       probe.connections.push(this);
       probe.connectionTimes.push(Date.now());
     }
+
+    /**
+     * Only a connection for reports of silence has a data channel, and it is no media session.
+     * @override
+     * @param {string} label
+     */
+    createDataChannel(label) {
+      const index = probe.connections.indexOf(this);
+      for (const list of [probe.connections, probe.connectionTimes]) list.splice(index, 1);
+      return super.createDataChannel(label);
+    }
   };
   Worker.prototype.postMessage = new Proxy(Worker.prototype.postMessage, {
     apply(target, worker, values) {
