@@ -19,32 +19,30 @@ type ExpectedPacket struct {
 	stream *ingest.VideoStream
 }
 
-// PacketStageCount is the number of stages of ExpectedPacket.Prefetch.
-const PacketStageCount = 3 + ingest.VideoStreamStageCount
-
-// Prefetch runs one stage that loads the state that the packet will touch; see package prefetch.
-func (e *ExpectedPacket) Prefetch(stage int) {
-	switch p := e.Participant; {
-	case stage == 0:
-		e.prefetchParticipant()
-	case e.IsLoneReport:
-	case stage == 1 && e.IsRTCP:
-		p.receiver.PrefetchFeedback(1)
-	case stage == 1:
-		p.uplink.PrefetchRings(p.engine.worker.Loop.Now())
-		p.room.prefetchForPacket()
-	case stage == 2:
-		e.prefetchStream()
-	case e.stream != nil:
-		e.stream.PrefetchAssembly(stage-3, e.HasMarker)
-	}
-}
-
-// PrefetchPackets runs every stage for all packets.
+// PrefetchPackets loads the state that the packets will touch into the CPU's cache.
+// Each loop is one stage; see package prefetch.
 func PrefetchPackets(packets []ExpectedPacket) {
-	for stage := range PacketStageCount {
+	for index := range packets {
+		packets[index].prefetchParticipant()
+	}
+	for index := range packets {
+		switch p := packets[index].Participant; {
+		case packets[index].IsLoneReport:
+		case packets[index].IsRTCP:
+			p.receiver.PrefetchFeedback(1)
+		default:
+			p.uplink.PrefetchRings(p.engine.worker.Loop.Now())
+			p.room.prefetchForPacket()
+		}
+	}
+	for index := range packets {
+		packets[index].prefetchStream()
+	}
+	for stage := range ingest.VideoStreamStageCount {
 		for index := range packets {
-			packets[index].Prefetch(stage)
+			if packet := &packets[index]; packet.stream != nil {
+				packet.stream.PrefetchAssembly(stage, packet.HasMarker)
+			}
 		}
 	}
 }

@@ -37,7 +37,6 @@ func (s *session) handleSRTP(source ice.Endpoint, kind secure.PacketKind, packet
 		}
 		return
 	}
-	s.worker.lookahead.advancePipeline(s, kind, packet)
 	var plaintext []byte
 	var err error
 	if kind == secure.PacketRTP {

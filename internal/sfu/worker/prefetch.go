@@ -15,10 +15,9 @@ const hotSessionSize = unsafe.Offsetof(session{}.description)
 // lookahead holds the packets that have been announced and not yet prefetched.
 type lookahead struct {
 	// entries are those of endpointTable.cached for the packets' sources.
-	entries              []**session
-	sessions             []*session
-	packets, active      []forwarder.ExpectedPacket
-	stepIndex, nextIndex int
+	entries  []**session
+	sessions []*session
+	packets  []forwarder.ExpectedPacket
 }
 
 // ExpectPacket announces a datagram that HandlePacket will get after the next PrefetchExpected.
@@ -49,7 +48,6 @@ func (w *Worker) ExpectPacket(source ice.Endpoint, packet []byte) {
 // PrefetchExpected loads the state that the announced packets will touch into the CPU's cache.
 func (w *Worker) PrefetchExpected() {
 	l, count := &w.lookahead, 0
-	l.sessions = l.sessions[:0]
 	for _, entry := range l.entries {
 		prefetch.Prefix(*entry, hotSessionSize)
 	}
@@ -60,41 +58,20 @@ func (w *Worker) PrefetchExpected() {
 			count++
 		}
 	}
-	l.active, l.packets, l.entries = append(l.active[:0], l.packets[:count]...), l.packets[:0], l.entries[:0]
-	l.stepIndex, l.nextIndex = 0, 0
-	for range forwarder.PacketStageCount {
-		l.runStep()
-	}
-}
-
-// runStep runs one stage for each of the next forwarder.PacketStageCount packets.
-func (l *lookahead) runStep() {
-	for stage := range forwarder.PacketStageCount {
-		index := l.stepIndex - stage
-		if index < 0 || index >= len(l.active) {
-			continue
-		}
-		if s, flow := l.sessions[index], secure.InboundRTP; stage < secure.PrefetchStageCount {
-			if l.active[index].IsRTCP {
+	for stage := range secure.PrefetchStageCount {
+		for index, s := range l.sessions {
+			flow := secure.InboundRTP
+			if l.packets[index].IsRTCP {
 				flow = secure.InboundRTCP
 			}
 			s.cipher.Prefetch(stage, flow)
 			s.agent.PrefetchMedia(stage)
 		}
-		l.active[index].Prefetch(stage)
 	}
-	l.stepIndex++
-}
-
-// advancePipeline runs a step if packet is the next expected one.
-func (l *lookahead) advancePipeline(s *session, kind secure.PacketKind, packet []byte) {
-	if l.nextIndex >= len(l.active) || l.sessions[l.nextIndex] != s || len(packet) < 12 {
-		return
-	}
-	if e := &l.active[l.nextIndex]; e.IsRTCP == (kind == secure.PacketRTCP) && (e.IsRTCP || e.SSRC == binary.BigEndian.Uint32(packet[8:])) {
-		l.nextIndex++
-		l.runStep()
-	}
+	forwarder.PrefetchPackets(l.packets[:count])
+	clear(l.sessions)
+	clear(l.packets)
+	l.entries, l.sessions, l.packets = l.entries[:0], l.sessions[:0], l.packets[:0]
 }
 
 // Prefetch implements forwarder.Output.

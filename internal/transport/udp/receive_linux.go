@@ -20,7 +20,7 @@ const (
 	receiveBatchSize = 32
 	// prefetchGroupSize is the messages whose cache misses overlap. The sends that a larger group causes
 	// would evict the prefetched state of its last messages (journal/forwarding-layout.md).
-	prefetchGroupSize = receiveBatchSize
+	prefetchGroupSize = 8
 	// receiveBufferSize holds the largest coalesced message. The excess puts the
 	// buffers' first bytes in different cache sets; the rest is rarely touched.
 	receiveBufferSize = 1<<16 + 21*64
