@@ -21,6 +21,7 @@ and [six kinds of viewer](bugs/idle-screen-misses-other-workers-and-sections.md)
 | Keep the packets in the sender's partition (on paper) | A second copy of every screen packet |
 | Recognize a repetition by its old timestamps (on paper) | A new owner has no sender report yet, and would date the frames by their arrival |
 | `replaceTrack(null)` and back, to make Chromium repeat a frame | It passed the first experiment, and then failed in 6 of 9 runs: probably the frame is repeated before the new sink is connected to the encoder. A further sink on the unchanged track passed every run |
+| Repeat a frame in the browser only on a request | A canvas that stopped before its encoder started sent no packet, so the node had no SSRC to request. A recording lacked it in 2 of 9 runs, and in 3 of 3 if it stopped before its publication |
 | Repeat every layer that the Go SDK holds | A stopped upper layer of 336 KB preceded a lowest one of 17 KB, and the picture took 12 s |
 | Store the chain in a recording with its earlier frames hidden (on paper) | The file would hold slides from before the members' notice, and the recorder has no decoder |
 

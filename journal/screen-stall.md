@@ -25,6 +25,8 @@ needs no keyframe, and meets no random loss. A new member's video starts 2.5 rou
 
 The worst 1% is five members a run, and varies by about 0.5 between seeds. So the total has not changed measurably: members with other causes took the places of those whose screens stalled. No run broke a promise.
 
+With the work on weak uplinks too, the same seeds gave 5.08 (4.35 to 5.91), a mean of 0.877, and qualities of 85.8 and 45.7. In `load`, three of these rooms gave 3.8 with no broken promise; that is one run, with nothing to compare.
+
 ## A tile's start is its sender's connection
 
 We expected a cache to shorten the start. But four fifths of it (0.246 of 0.31) precede the first frame that could arrive over the two media connections: the roster lists a member at its join's commit,

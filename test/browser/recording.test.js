@@ -61,17 +61,17 @@ test("a host records Chromium's sources through a crash, and ffmpeg composes the
     return waitUntil(`${trackCount} files have fresh media`, () => findDirectory() && hasFreshTracks(), TIMEOUT_MS);
   };
 
-  // This canvas stops changing before the recording starts.
+  // This canvas stops changing before it is published.
   await page.evaluate(async () => {
     const canvas = Object.assign(document.createElement('canvas'), { width: 320, height: 180 });
     const context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext('2d'));
     const [track] = canvas.captureStream().getVideoTracks();
-    await probe.room.localParticipant.publishTrack('screen', track);
     for (const colour of ['red', 'lime', 'blue']) {
       context.fillStyle = colour;
       context.fillRect(0, 0, canvas.width, canvas.height);
       await new Promise((resolve) => setTimeout(resolve, 300));
     }
+    await probe.room.localParticipant.publishTrack('screen', track);
   });
   await page.click('[aria-controls=people-panel]');
   // A slow machine can miss the recorder's timeout.

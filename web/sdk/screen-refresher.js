@@ -45,7 +45,9 @@ export class ScreenRefresher {
     if (this.#isClosed || !sender.track) return void (this.#pollTimer = undefined);
     const isIdle = counts.frameCount === this.#previous.frameCount;
     const isUnanswered = isIdle && this.#hasPendingRequest;
-    this.#hasPendingRequest = isIdle && !isUnanswered && counts.requestCount > this.#previous.requestCount;
+    // A frame that precedes the encoder is lost, and the node learns the SSRC for its requests only from a packet.
+    const isRequested = counts.requestCount > this.#previous.requestCount || counts.frameCount === 0;
+    this.#hasPendingRequest = isIdle && !isUnanswered && isRequested;
     this.#previous = counts;
     if (isUnanswered) {
       this.#sink = Object.assign(document.createElement('video'), { srcObject: new MediaStream([sender.track]) });
