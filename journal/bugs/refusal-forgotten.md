@@ -9,3 +9,5 @@
 **Fix.** Every final refusal is stored, and a keyed request creates its room. See [command-outcomes.md](../command-outcomes.md).
 
 **Tests.** `repeated_refusal_test.go` in `internal/sfu/moderation`.
+
+**Limit.** An independent tester (a model) showed that the refusal of command 41 replaces that of command 1, whose repetition then runs. The 40 keys of an identity bound the store, so they stay, and protocol.md now states the limit.

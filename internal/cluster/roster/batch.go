@@ -25,7 +25,7 @@ type batch struct {
 func (w *Writer) buildBatch() *batch {
 	w.addFormerJoins()
 	changes, _ := w.Staged.GetChanges(w.Committed.version)
-	built := &batch{removals: w.listNextRemovals()}
+	built := &batch{removals: slices.Clone(w.stagedRemovals[:min(len(w.stagedRemovals), maxBatchSize)])}
 	// A removal takes the place of a change, and commits no later than its leave.
 	freeCount, maxExpiredCount := maxBatchSize-len(built.removals), maxBatchSize
 	if len(built.removals) < len(w.stagedRemovals) {
@@ -51,12 +51,13 @@ func (w *Writer) buildBatch() *batch {
 		}
 		operations = append(operations, schema.NewPut(getLogKey(room, change.Version), change))
 	}
-	for _, removal := range built.removals {
-		operations = append(operations, removal.newPut(room))
+	for index, removal := range built.removals {
+		// A transaction may write a key only once, and a later Removal includes the earlier ones with its key.
+		if !slices.ContainsFunc(built.removals[index+1:], removal.hasSameKey) {
+			operations = append(operations, removal.newPut(room))
+		}
 	}
-	if len(built.removals) == 0 {
-		built.expiredRemovals = w.listExpiredRemovals(freeCount - len(built.changes))
-	}
+	built.expiredRemovals = w.listExpiredRemovals(freeCount - len(built.changes))
 	for _, removal := range built.expiredRemovals {
 		operations = append(operations, store.Operation{Kind: store.Delete, Key: removal.getKey(room)})
 	}

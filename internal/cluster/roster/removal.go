@@ -137,20 +137,10 @@ func (w *Writer) getRemoval(key Removal) Removal {
 	return Removal{}
 }
 
-// listNextRemovals returns the staged removals of the next batch, which may write a key only once.
-func (w *Writer) listNextRemovals() (removals []Removal) {
-	for _, removal := range w.stagedRemovals[:min(len(w.stagedRemovals), maxBatchSize)] {
-		if slices.ContainsFunc(removals, removal.hasSameKey) {
-			break
-		}
-		removals = append(removals, removal)
-	}
-	return removals
-}
-
+// listExpiredRemovals returns up to maxCount expired Removals whose keys are not staged.
 func (w *Writer) listExpiredRemovals(maxCount int) (removals []Removal) {
 	for _, removal := range w.removals {
-		if len(removals) < maxCount && !w.isActive(removal) {
+		if len(removals) < maxCount && !w.isActive(removal) && !slices.ContainsFunc(w.stagedRemovals, removal.hasSameKey) {
 			removals = append(removals, removal)
 		}
 	}
@@ -163,7 +153,7 @@ func (w *Writer) commitRemovals(committed *batch) {
 		return
 	}
 	kept := slices.DeleteFunc(slices.Clone(w.removals), func(removal Removal) bool { return slices.ContainsFunc(replaced, removal.hasSameKey) })
-	w.removals = slices.SortedFunc(slices.Values(append(kept, committed.removals...)), compareRemovals)
+	w.removals = mergeRemovals(kept, committed.removals)
 	w.stagedRemovals, w.removalCount = w.stagedRemovals[len(committed.removals):], w.removalCount+len(committed.removals)
 	w.recentRemovals = append(w.recentRemovals, committed.removals...)
 	w.recentRemovals = w.recentRemovals[max(len(w.recentRemovals)-maxRecentRemovals, 0):]

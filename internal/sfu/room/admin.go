@@ -122,7 +122,8 @@ func (r *Room) enforceResult(request *wire.AdminRequest, result roster.CallResul
 	}
 	switch {
 	case result.Refusal != nil:
-		r.replyAfterCommit(wire.AdminReply{Error: result.Refusal}, reply)
+		// A committed refusal is the answer of every later owner too, so it needs no further write.
+		r.writer.RunAfterCommit(func() { reply(wire.AdminReply{Error: result.Refusal}) })
 	case request.Action == wire.AdminEndRoom:
 		r.enforceEnd(result.Version, enforcedReply)
 	case request.Action == wire.AdminRemove:

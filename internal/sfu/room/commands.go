@@ -2,6 +2,7 @@ package room
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
@@ -12,7 +13,7 @@ import (
 //   - An accepted command stages a change that names it. A repetition finds that, and only completes and awaits it.
 //   - A command that is refused, finds no member or has no change to stage stores a roster.CallResult, which answers
 //     its repetitions. A request of the server API does so only with an idempotency key.
-//   - ErrorUnavailable and ErrorRateLimited are no outcome, so a copy from an earlier connection is not run.
+//   - ErrorUnavailable and ErrorRateLimited are no outcome and cause no write, so a copy from an earlier connection is not run.
 
 // identityBurstCommands exceeds a connection's burst, like identityBurstUnits.
 const identityBurstCommands = 2 * protocol.MaxPendingCommands
@@ -58,10 +59,28 @@ func (r *Room) runCommand(request wire.AdminRequest, reply func(wire.AdminReply)
 
 // refuseCommand answers a command that has staged no change.
 func (r *Room) refuseCommand(request *wire.AdminRequest, refusal *protocol.Error, reply func(wire.AdminReply)) {
-	if refusal.Code != protocol.ErrorUnavailable && refusal.Code != protocol.ErrorRateLimited {
+	if refusal.Code == protocol.ErrorUnavailable || refusal.Code == protocol.ErrorRateLimited {
+		reply(wire.AdminReply{Error: refusal})
+	} else if limitError := r.chargeRefusal(request, refusal); limitError != nil {
+		reply(wire.AdminReply{Error: limitError})
+	} else {
 		r.stageResult(request, roster.CallResult{Refusal: refusal})
+		r.replyAfterCommit(wire.AdminReply{Error: refusal}, reply)
 	}
-	r.replyAfterCommit(wire.AdminReply{Error: refusal}, reply)
+}
+
+// chargeRefusal returns ErrorRateLimited if the room cannot store refusal now. All senders without the host right share
+// the limit of one identity, and a part of each transaction, so that their number adds no writes and no backlog.
+func (r *Room) chargeRefusal(request *wire.AdminRequest, refusal *protocol.Error) *protocol.Error {
+	sender := r.writer.Staged.GetMember(request.Command.SenderID)
+	if sender == nil || sender.Rights.IsHost ||
+		!r.writer.HasResultBacklog() && r.refusalLimiter.ChargeCommand(r.loop.Now(), identityBurstCommands) == nil {
+		return nil
+	}
+	return &protocol.Error{
+		Code: protocol.ErrorRateLimited, RetryAfterMillis: time.Second.Milliseconds(),
+		Message: fmt.Sprintf("the room has refused too many commands; this one would now get %s: %s", refusal.Code, refusal.Message),
+	}
 }
 
 // stageResult stores the outcome of a request that can be repeated, unless a change names it.

@@ -129,6 +129,8 @@ type Room struct {
 	rateLimiters, commandLimiters map[string]wire.RateLimiter
 	// pacedMembers holds the members whose update waits for its turn.
 	pacedMembers []*Member
+	// refusalLimiter paces the stored refusals of all members without the host right.
+	refusalLimiter wire.RateLimiter
 	// ownChangeLimiter paces the commands of members for their own entries.
 	ownChangeLimiter  wire.RateLimiter
 	sweepBudget       moderation.SweepBudget
