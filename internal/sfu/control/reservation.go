@@ -19,6 +19,8 @@ type reservationCheck struct {
 	// needsAdmission means that the room was claimed empty and without the first admission, as for a server API request.
 	needsAdmission bool
 	isPending      bool
+	// hasTriedRelease means that deferJoinFromOtherRegion has deferred a join.
+	hasTriedRelease bool
 	// refusal is set while the joins that have waited are refused.
 	refusal *protocol.Error
 }
@@ -38,6 +40,25 @@ func (n *Node) checkRoomCapacity(sizeHint int) (expectedCount int, refusal *prot
 		capacity = placement.Capacity{Resource: "faulty media path"}
 	}
 	return expectedCount, capacity.Admit(n.getAdmissionLoad(), expectedCount)
+}
+
+// deferJoinFromOtherRegion releases a room that needsAdmission if memberRegion is not the node's, so that the gateway
+// places it by its first member. It reports whether joins are deferred. They run here if the room still needs this owner.
+func (r *ownedRoom) deferJoinFromOtherRegion(memberRegion string) bool {
+	n := r.node
+	if r.reservation.hasTriedRelease || memberRegion == "" || n.self.Region == "" || memberRegion == n.self.Region {
+		return r.reservation.isPending
+	}
+	r.reservation.hasTriedRelease, r.reservation.isPending = true, true
+	n.loop.RunAfter(max(0, r.occupiedTime.Add(minReleaseDelay).Sub(n.loop.Now())), func() {
+		if r.reservation.isPending = false; !r.isClosed && r.roster.IsEmpty() {
+			r.releaseIfSettled()
+		}
+		if !r.isClosed {
+			r.roster.RunDeferred()
+		}
+	})
+	return true
 }
 
 // admitFirstJoin runs the admission that the room's claim omitted. If it fails, the room is released so that

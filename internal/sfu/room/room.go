@@ -47,7 +47,7 @@ type Host interface {
 	// HandleCountChange means that GetParticipantCount may have changed.
 	HandleCountChange()
 	// AdmitRoom precedes each new join. If the node has no capacity for the room, it calls refuse later.
-	AdmitRoom(sizeHint int, refuse func(*protocol.Error)) (isAdmitted bool)
+	AdmitRoom(sizeHint int, memberRegion string, refuse func(*protocol.Error)) (isAdmitted bool)
 	// AdmitMember decides on a new join.
 	AdmitMember(request *wire.Attach) Admission
 	// IsDeferringJoins reports whether joins must wait for Room.RunDeferred.
