@@ -137,3 +137,18 @@ func TestEndWaitsForTheEchoesOfEarlierMessages(t *testing.T) {
 		expectEqual(t, "commands", 1, countSentCommands(f))
 	}
 }
+
+func TestLeaveWaitsForTheResultOfAnEnd(t *testing.T) {
+	f := newJoinedFixture(t)
+	hasSentLeave := func() bool {
+		return len(getSent(f, func(message *protocol.ClientMessage) *protocol.Leave { return message.Leave })) > 0
+	}
+	f.sendTexts("a")
+	f.client.SendCommand(protocol.Command{Action: protocol.ActionEnd}, func(protocol.CommandResult, error) {})
+	f.client.Leave()
+	f.receive(newEcho(1))
+	expectEqual(t, "commands", 1, countSentCommands(f))
+	expectEqual(t, "a leave before the result", false, hasSentLeave())
+	f.receive(protocol.ServerMessage{CommandResult: &protocol.CommandResult{Sequence: 1, Error: &protocol.Error{Code: protocol.ErrorForbidden}}})
+	expectEqual(t, "a leave after the refusal", true, hasSentLeave())
+}

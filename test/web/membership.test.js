@@ -73,6 +73,17 @@ test('a leave during the join removes the roster entry', (context) => {
   assert.deepEqual(events, ['end requested']);
 });
 
+test('a leave waits for the result of an end', async (context) => {
+  const { membership, sockets } = startJoin(context);
+  sockets[0].receive(JOINED);
+  const result = membership.commands.sendCommand({ action: 'end' });
+  membership.requestLeave();
+  assert.deepEqual(sockets[0].sent.at(-1), { command: { sequence: 1, action: 'end' } });
+  sockets[0].receive({ commandResult: { sequence: 1, error: { code: 'forbidden', message: '' } } });
+  assert.deepEqual(sockets[0].sent.at(-1), { leave: {} });
+  await assert.rejects(result, { code: 'forbidden' });
+});
+
 for (const { isMember, error, expectedEvents } of [
   { isMember: false, error: { code: 'bad-request' }, expectedEvents: ['end bad-request'] },
   { isMember: true, error: { code: 'bad-request' }, expectedEvents: [] },

@@ -88,6 +88,7 @@ export function getIdentity(participant) {
 export class CommandSender {
   #send;
   #waitForEchoes;
+  #handleEndResult;
   #sequence = 0;
   #isConfirmed = false;
   /** @type {number | undefined} */
@@ -98,8 +99,10 @@ export class CommandSender {
   /**
    * @param {SendMessage} send
    * @param {() => Promise<unknown> | undefined} [waitForEchoes]
+   * @param {() => void} [handleEndResult] Follows the result or timeout of an end, unless `close` causes that.
    */
-  constructor(send, waitForEchoes) {
+  constructor(send, waitForEchoes, handleEndResult) {
+    this.#handleEndResult = handleEndResult;
     this.#send = send;
     this.#waitForEchoes = waitForEchoes;
   }
@@ -124,6 +127,7 @@ export class CommandSender {
         if (result instanceof SteadycallError) reject(result);
         else resolve(result);
         this.#sendDueCommands();
+        if (command.action === 'end') this.#handleEndResult?.();
       };
       const echoes = command.action === 'end' ? this.#waitForEchoes?.() : undefined;
       const entry = { command, isSent: false, awaitsEchoes: Boolean(echoes), sendCount: 0, handleResult };
@@ -145,6 +149,10 @@ export class CommandSender {
     };
     const timer = setTimeout(release, MAX_END_DELAY_MS);
     echoes.then(release);
+  }
+
+  get hasPendingEnd() {
+    return [...this.#pending.values()].some(({ command }) => command.action === 'end');
   }
 
   /** @param {boolean} isConfirmed Whether the Joined is not provisional. */
@@ -191,6 +199,7 @@ export class CommandSender {
   /** @param {DisconnectReason} [reason] Any end of the room does what a plain end asks for, but may revoke nothing. */
   close(reason) {
     this.#isConfirmed = false;
+    this.#handleEndResult = undefined;
     const error = new SteadycallError('disconnected', 'the room disconnected before the command had a result');
     for (const { command, handleResult } of this.#pending.values()) {
       const hasEnded = command.action === 'end' && reason === 'room-ended';

@@ -38,7 +38,11 @@ export class Membership {
   send = (message) => this.signalling.send(message);
   signalling;
   data = new DataExchange(this.send);
-  commands = new CommandSender(this.send, () => this.data.waitForPending());
+  commands = new CommandSender(
+    this.send,
+    () => this.data.waitForPending(),
+    () => this.#isLeaving && this.requestLeave(),
+  );
   #roster = new RosterSequencer(this.send, (change) => this.#handleRosterChange(change));
   #handler;
   #resumeToken = '';
@@ -113,18 +117,22 @@ export class Membership {
 
   /**
    * A join in flight is completed first, so that it cannot leave an entry behind. So are the data
-   * messages, since the leave could reach a new owner ahead of their repeats.
+   * messages, since the leave could reach a new owner ahead of their repeats, and an end, which it could overtake.
    */
   requestLeave() {
     this.#isLeaving = true;
     if (this.#isUnloading) this.signalling.cancelJoin();
-    if (this.data.pendingCount === 0 || this.#isUnloading) this.send({ leave: {} });
+    if (!this.#mustHoldLeave() || this.#isUnloading) this.send({ leave: {} });
+  }
+
+  #mustHoldLeave() {
+    return this.data.pendingCount > 0 || this.commands.hasPendingEnd;
   }
 
   /** @param {boolean} isUnloading Whether the client is about to stop, so that a leave cannot wait for echoes. */
   setUnloading(isUnloading) {
     this.#isUnloading = isUnloading;
-    if (this.#isLeaving && (this.data.pendingCount > 0 || !this.memberId)) this.requestLeave();
+    if (this.#isLeaving && (this.#mustHoldLeave() || !this.memberId)) this.requestLeave();
   }
 
   close() {
