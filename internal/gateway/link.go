@@ -38,7 +38,7 @@ type nodeLink struct {
 	incarnation uint64
 	// region is that of the node's record, or empty.
 	region string
-	routes      sorted.Map[string, *route]
+	routes sorted.Map[string, *route]
 	// isDown is the state that routes were last told.
 	isDown bool
 	// unstableUntil is unstablePeriod after the end of the node's latest silence.
