@@ -43,6 +43,16 @@ The simulator has two gateways a region, so most of its later joins need no look
 | Five of six nodes killed, so that about 60 of 100 members need a new session: video gap, p50 | 428; 474; 398 | 364; 352; 384 |
 | The same, p99, which is one member | 1,194; 1,342; 1,806 | 1,177; 1,480; 2,029 |
 
+| Real processes, alternating on an otherwise idle 32-core machine | 5600655d | 898d829f |
+|---|---|---|
+| `load global-peak.yaml --duration 13s --no-faults --no-video --scale 2 --seed 9104`: first audio, p99, ms | 2,109; 2,107; 2,241 | 1,865; 1,677; 1,617 |
+| Its acknowledgement, p99, ms | 1,681; 1,699; 1,806 | 1,467; 1,281; 1,218 |
+| `bench/surge/run.sh 2000 8`, without media: acknowledgement, p50 / p99, ms | 22 / 68; 18 / 44; 18 / 42 | 17 / 44; 16 / 44; 15 / 41 |
+| Its gateways' CPU time for a join, ms | 2.51; 2.13; 2.07 | 2.35; 2.28; 2.21 |
+
+The first run of 898d829f had a median commit of 398 ms, against about 200 in the others. That fits a store leader in `in`, which was not recorded. Nothing places the leader.
+In the two later pairs, the repeated join cost a gateway 7% more CPU. `load` models the upgrade request on the emulated link, and sends both copies as messages.
+
 **Browsers** ran the JavaScript SDK in a network namespace, behind a TUN device that delays and drops packets, so with the kernel's TCP and with TLS.
 The versions alternated on four cores of a busy machine. The time is from `connect` until an audio slot has played a packet, or a tile has shown a frame.
 
