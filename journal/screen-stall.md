@@ -54,6 +54,10 @@ The second and third gains are near the noise when alone. The other two rules ar
 With all five, one room of 200 with 8 cameras and a screen went from 0.070 to 0.057 for screens, from 2.54 to 2.60 for the worst 1%, and from 48.4 to 48.3 for weak quality, on 8 seeds.
 The rules apply only to screens, of which `peak.yaml` has none. Keyframes rose from 32.6 to 32.9 a sender-minute, and the delay's p95 did not change.
 
+**The first rule was then narrowed for browsers.** [Chromium's keyframes do not shrink with their limit](weak-uplinks.md), unlike the synthetic ones. So the rule now applies only if the latest keyframe was under half of the backlog.
+That gives back some of the gain in `sim`: on a later commit, screens stalled for 0.141 with the three rules above and 0.173 with the narrower one, and the paused share was 1.9 and 2.4. The other figures here precede that change.
+No rule's gain was measured in a browser, and the first one's is probably small there.
+
 On the tuning seeds these did not pay:
 
 | Attempt | Result |

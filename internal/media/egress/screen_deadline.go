@@ -22,6 +22,7 @@ const (
 
 // needsSmallerKeyframe reports whether a screen's lowest layer is stuck behind a large frame, such as a change of scene.
 // A keyframe at ingest.ScreenKeyframeShare then replaces the backlog. A screen that has sent nothing since keeps its sharper frame.
+// The latest keyframe must have been much smaller than the backlog, because Chromium's do not shrink with their limit.
 func (t *tile) needsSmallerKeyframe(now eventloop.Time) bool {
 	if len(t.queue) < 2 || t.layer != 0 || !t.track.IsScreen() || t.queue[0].isCached {
 		return false
@@ -29,12 +30,7 @@ func (t *tile) needsSmallerKeyframe(now eventloop.Time) bool {
 	link, byteCount := &t.receiver.downlink, t.queuedBytes-t.getSentBytes()
 	transferTime := link.GetBacklog(now) + link.Estimate.Scale(screenBacklogShare).GetDuration(byteCount)
 	return byteCount >= minScreenBacklog && now.Sub(t.queue[0].queueTime)+transferTime >= maxScreenBacklogTime &&
-		(byteCount > 2*t.track.Layers[0].KeyframeSize || !t.hasBacklogKeyframe)
-}
-
-// recordScreenKeyframe precedes the queueing of a keyframe.
-func (t *tile) recordScreenKeyframe(now eventloop.Time) {
-	t.hasBacklogKeyframe = t.needsSmallerKeyframe(now) || t.hasBacklogKeyframe && len(t.queue) > 0
+		byteCount > 2*t.track.Layers[0].KeyframeSize
 }
 
 // endsScreenBridge reports whether f, the first queued frame of a screen that is leaving its layer, would be late.

@@ -94,8 +94,6 @@ type tile struct {
 	nextSlot  *videoSlot
 	// idleReplayID is the track's latest frame at the latest replay for an idle screen.
 	idleReplayID frames.ID
-	// hasBacklogKeyframe means that a keyframe has answered needsSmallerKeyframe, and none has found the queue empty since.
-	hasBacklogKeyframe bool
 	// confirmedPicture is the picture of an idle screen that the receiver is known to show, or zero.
 	confirmedPicture connection.ScreenPicture
 
@@ -326,7 +324,6 @@ func (t *tile) offerFrame(now eventloop.Time, f *frames.Frame) {
 			}
 			return
 		}
-		t.recordScreenKeyframe(now)
 		t.dropFramesAfter(now, f)
 		// A keyframe that is smaller than the backlog ahead of it shows a picture sooner without that backlog.
 		// After a takeover, a fallback stream often has two: one for the sender's change of path, and one for the request.
