@@ -15,6 +15,8 @@ const (
 	// minReplayAge is how far a connected client must be behind to extend the retention. With a lower age, every burst
 	// would extend it.
 	minReplayAge = 5 * time.Second
+	// minResumeAge is the same for a resume. Younger messages outlast the member timeout that the resume restarts.
+	minResumeAge = Retention / 3
 	// maxCountedDelay exceeds an ordinary commit. The log's clock stops once a write has taken longer.
 	maxCountedDelay = time.Second
 	// An expired entry is deleted by the first write after sharedPruneDelay, and by a write of its own after
@@ -64,8 +66,17 @@ func (l *Log) IsEmpty() bool { return len(l.records) == 0 }
 // HandleReaderPosition takes the position of a connected client. No message expires by age while one is far behind,
 // nor for Retention after that.
 func (l *Log) HandleReaderPosition(now eventloop.Time, index uint64) {
+	l.extendRetention(now, index, minReplayAge)
+}
+
+// HandleResumePosition is HandleReaderPosition for a resume, whose connection may end before its replay arrives.
+func (l *Log) HandleResumePosition(now eventloop.Time, index uint64) {
+	l.extendRetention(now, index, minResumeAge)
+}
+
+func (l *Log) extendRetention(now eventloop.Time, index uint64, minAge time.Duration) {
 	unread := l.listBetween(index, l.committedIndex)
-	if len(unread) > 0 && l.getClock(now)-unread[0].commitTime >= minReplayAge {
+	if len(unread) > 0 && l.getClock(now)-unread[0].commitTime >= minAge {
 		l.retention.endTime = l.getClock(now) + Retention
 	}
 }

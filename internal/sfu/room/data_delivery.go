@@ -27,7 +27,11 @@ func (a *attachment) startReading() {
 		return
 	}
 	if log.IsKnownIndex(index) {
-		a.StartReading(log, log.GetStartIndex(id, index))
+		startIndex := log.GetStartIndex(id, index)
+		if !a.Request.IsReattachment {
+			log.HandleResumePosition(r.loop.Now(), startIndex)
+		}
+		a.StartReading(log, startIndex)
 		return
 	}
 	// The index may be from a later owner, unless this write succeeds.

@@ -1,0 +1,32 @@
+package control_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
+	"github.com/curvato/steadycall/protocol"
+)
+
+func TestResumesThatEndBeforeTheirReplayKeepTheMessages(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{})
+	clients := c.StartRoom(room, 2)
+	sender, absent := clients[0], clients[1]
+	absent.IsOffline = true
+	sender.SendData("text")
+	for range 4 {
+		c.Loop.RunFor(22 * time.Second)
+		// The client processes nothing from this connection, which restarts its member's timeout.
+		absent.Join.Attempt++
+		socket := c.Dial(c.Gateways[0])
+		socket.Send(protocol.ClientMessage{Resume: &protocol.Resume{ResumeToken: absent.ResumeToken, Attempt: absent.Join.Attempt}})
+		c.Loop.RunFor(100 * time.Millisecond)
+		socket.Close()
+	}
+	absent.IsOffline = false
+	c.Loop.RunFor(3 * time.Second)
+	if len(absent.Data) != 1 || len(absent.DataGaps) != 0 {
+		t.Errorf("received %d messages and %d gaps, expected 1 and 0", len(absent.Data), len(absent.DataGaps))
+	}
+}
