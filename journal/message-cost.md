@@ -78,6 +78,9 @@ on seeds 8201 to 8208. All but the last row were one binary with a switch. Every
 Weak links had 1.09% stall before and 1.08% after, 0.53 and 0.56% audio loss, and 56.8 and 56.6% quality. The second of the equal variants had 1.08%, 0.55% and 56.6%. The median time in the node
 did not change, and with all changes its p99 rose by at most 0.1 ms. A routine replica now reaches the control loop up to 50 ms later; it then waits up to a second for its room's message, as before.
 
+Failover was compared only on a busy machine, side by side, with three crashes a run. In the one valid pair the audio gap was 372 ms at the median and 574 ms at p99 before, and 404 and 583 ms after.
+Two pairs whose generators fell behind had 444 and 593 against 431 and 564 ms, and 504 and 671 against 493 and 691 ms. That shows no change, and could not show a small one.
+
 The changes to parity and SRTP are below this method's resolution, since two builds differ by about 1% through the layout of their code alone. We learned that from
 a variant which gained 1.3% on a kernel that had refused its only change. They stay because they remove a 64 KiB table and a dependent load.
 
