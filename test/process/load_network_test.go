@@ -77,7 +77,7 @@ links: {in: `+emulatedLink+`}, rooms: [{size: 2, links: in, regions: in, join: {
 	t.Log(output)
 	result := readReport(t, reportPath)
 	checkFigure(t, "delay p95, ms", result.Links["in"].DelayP95Millis, 220, 10_000)
-	checkFigure(t, "longest acknowledgement, ms", result.Joins.AckMaxMillis, 660, 8_000)
+	checkFigure(t, "longest acknowledgement, ms", result.Joins.AckMaxMillis, 440, 8_000)
 }
 
 // Each store member has its own zone, so a commit takes a round trip.
