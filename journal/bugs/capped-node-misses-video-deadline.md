@@ -1,6 +1,6 @@
 # A node with a capped network missed promise 3
 
-**Found by** an independent tester (a model), with `load scenarios/gray-failures.yaml`. A fifth of the node's members had no video for up to 6.5 s, and no timely rejoin. `sim` passed, because its cap also drops the heartbeats, which causes a takeover within 0.5 s. A cap of about a third of the traffic shows it there too.
+**Found by** an independent tester (a model), with `load scenarios/gray-failures.yaml`. A fifth of the node's members had no video for up to 6.5 s, and no timely rejoin. `sim` passed, because its cap also drops the heartbeats, which causes a takeover within 0.5 s. A milder cap shows it there too.
 
 **Cause.** A trace of one run, from the start of the cap:
 
