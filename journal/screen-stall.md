@@ -27,6 +27,9 @@ The worst 1% is five members a run, and varies by about 0.5 between seeds. So th
 
 With the work on weak uplinks too, the same seeds gave 5.08 (4.35 to 5.91), a mean of 0.877, and qualities of 85.8 and 45.7. In `load`, three of these rooms gave 3.8 with no broken promise; that is one run, with nothing to compare.
 
+The final code, with the narrower rule below, gave 5.24 (4.73 to 5.78), a mean of 0.901, 0.056 for screens' downlinks, and qualities of 86.1 and 45.9.
+Two of its seeds had a failover's video gap of 2.9 and 3.8 s, against at most 2.0 before. Both were on links of about 350 kbps, broke no promise, and were not traced further.
+
 ## A tile's start is its sender's connection
 
 We expected a cache to shorten the start. But four fifths of it (0.246 of 0.31) precede the first frame that could arrive over the two media connections: the roster lists a member at its join's commit,
