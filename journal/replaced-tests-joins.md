@@ -12,4 +12,4 @@ The stub handler of `firefox-retry.test.js` has gained `createFirstMessage`, whi
 
 The two rooms' misses are real and stay open: with 80 ms of jitter, the estimates of some calls take 20 s to rise.
 
-`TestLoadEmulatesRegionsOfExistingCluster` required that an acknowledgement take three round trips of 220 ms, to show that the distance is emulated. A join now takes two, so it requires 440 ms. Without the emulation it takes under 100.
+`TestLoadEmulatesRegionsOfExistingCluster` required that an acknowledgement take three round trips of 220 ms, to show that the distance is emulated. A join now takes two, so it requires 440 ms. Two round trips of the link alone are 40 ms.
