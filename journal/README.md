@@ -39,6 +39,8 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [The key for data messages](message-encryption.md)
 - [Work that grew with the number of rooms or members](bounded-work.md)
 - [The upgrade from 0ebace08 does not roll](mesh-version-3.md)
+- [The round trips of a join](join-round-trips.md)
+- [What cannot be fixed without trust](limits-of-trust.md)
 
 ## Store
 
@@ -72,6 +74,8 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [A node tests its suspicion with one room](trial-moves.md)
 - [One decision for optional moves and standby changes](optional-changes.md)
 - [Bounding the replication in a connection](replication-window.md)
+- [A faster takeover after the loss of a region](region-takeover.md)
+- [A rejoin that costs nothing](harmless-rejoins.md)
 
 ## Media
 
@@ -98,6 +102,9 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [One clock for a Go recorder](capture-times.md)
 - [One member's picture in another's tile](slot-changes.md) \*
 - [A joiner's first picture](first-picture.md) \*
+- [Weak uplinks, and which stall is physical](weak-uplinks.md)
+- [One cache for an idle screen](idle-screen-cache.md)
+- [Stall in rooms with a screen](screen-stall.md)
 
 ## Browsers
 
@@ -132,6 +139,9 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [Comparing cost with LiveKit](livekit-comparison.md)
 - [What the correctness fixes cost](cost-of-the-fixes.md), and [those since 0ebace08](cost-since-0ebace08.md)
 - [Scripts for separate machines](separate-machines.md)
+- [The peak at full size](full-size-run.md)
+- [The memory layout of forwarding, and profile-guided optimization](forwarding-layout.md)
+- [What each message costs](message-cost.md)
 
 ## Features
 
