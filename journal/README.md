@@ -209,3 +209,7 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [Replaced tests: needless rejoins, and the mesh version](replaced-tests-rejoin.md)
 - [Tests replaced with the checker's handling of delayed packets](replaced-tests-scale.md)
 - [Tests replaced with the verification of successors](replaced-tests-standbys.md)
+- [Tests replaced with the faster join](replaced-tests-joins.md)
+- [Tests replaced with harmless rejoins](replaced-tests-harmless-rejoins.md)
+- [Tests replaced with the cache for idle screens](replaced-tests-screens.md)
+- [Tests replaced with snapshots in parts](replaced-tests-snapshot-parts.md)
