@@ -59,6 +59,23 @@ Both still sent it within 7 ms after 35 s of idling. The page notices a gap 100 
 
 The three changes above, alone on seeds 1 to 4, gave the whole gain in the medians: from 400 to 530 ms down to 261 to 280, and from 697 to 777 down to 492 to 550. They were not measured apart.
 
+`load` of that scenario with video, its fault at 20 s in a surge, seed 7451, on 32 AMD EPYC vCPUs. Three runs each, alternately; about 340 members were affected, and no generator fell behind.
+
+| Each run | Before | After |
+|---|---|---|
+| Audio gap, p50, ms | 839, 799, 815 | 541, 552, 548 |
+| Audio gap, p99 | 1,102, 1,050, 1,006 | 715, 757, 760 |
+| Video gap, p50 | 992, 953, 933 | 663, 686, 680 |
+| Video gap, p99 | 1,504, 1,650, 1,722 | 1,199, 1,456, 1,302 |
+| The longest video gap | 2,956, 2,312, 1,940 | 1,284, **3,724**, 2,560 |
+| Affected members that rejoin | 313, 318, 309 | 93, 72, 97 |
+| Rejoins that no fault explains; not traced | 0, 2, 1 | **37**, 2, 2 |
+| Misses of promise 3 | 0, 0, 0 | 0, **1**, 0 |
+
+**That miss is probably a cost of this change.** Its log was not kept, but `sim` with video has one like it in eight seeds, against none before. There a weak receiver followed the takeover before its deadline, so it did not rejoin.
+It therefore left its lost gateway only after 3 s, and no list of tiles reached it meanwhile; its rejoin came 0.4 s too late. Before, nearly every client rejoined after 0.9 s, and that hid the known freeze behind a silent gateway.
+Sixteen such seeds had no miss on later code, which has no fix for it. A client that has changed its owner could leave a silent gateway at once. That was not built; all clients of the region would then dial within a second again.
+
 Real browsers: five Chromium and two Firefox pages in one audio call on `steadycall dev --regions us,eu,in`, which has no delay between regions, on four cores. Every process of the call's region was stopped. Three runs each, in turn:
 
 | | Takeover, ms | The pages' audio gaps, ms |
