@@ -21,6 +21,11 @@ function installSignallingFilter() {
   WebSocket.prototype.send = function (/** @type {string} */ text) {
     if (!Reflect.get(globalThis, 'isSignallingDropped')) send.call(this, text);
   };
+  // The subprotocols carry an early join.
+  window.WebSocket = new Proxy(WebSocket, {
+    construct: (Target, [url, subprotocols]) =>
+      new Target(url, Reflect.get(globalThis, 'isSignallingDropped') ? [] : subprotocols),
+  });
 }
 
 test('the messages of the meeting page', async (context) => {
