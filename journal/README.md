@@ -212,4 +212,5 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [Tests replaced with the faster join](replaced-tests-joins.md)
 - [Tests replaced with harmless rejoins](replaced-tests-harmless-rejoins.md)
 - [Tests replaced with the cache for idle screens](replaced-tests-screens.md)
+- [Tests replaced after repeated runs on busy cores](replaced-tests-timing.md)
 - [Tests replaced with snapshots in parts](replaced-tests-snapshot-parts.md)

@@ -8,23 +8,23 @@ Independent testers (models) found these in unchanged processes. K1 to K65 come 
 
 | Kind | Fixed | Open |
 |---|---|---|
-| Tokens | Return tokens that revive others; invitations of removed hosts (K6) and of second holders; revocations across an end, a restore or a new store (K21); admissions without expiry; removed keys | One host's secrets open the cluster (K10): not tried |
+| Tokens | Return tokens that revive others; invitations of removed hosts (K6) and of second holders; revocations across an end, a restore or a new store (K21); admissions without expiry; removed keys | One host's secrets open the cluster (K10): [argued](limits-of-trust.md), not tried |
 | A meeting's end | Rosters, locks and promotions that pass to the next meeting; `end` of an empty room | |
-| Mutes | `mute-all` that misses a member, mutes later speakers or stays pending; `block-all` | A modified client's false acknowledgement (K19): not tried |
-| False replies | Refused commands that take effect; answers before enforcement; the SDKs' false results; `no-recorder` (K7); delayed requests with a key (K14) | Two kinds of repetition after a refusal |
-| Privacy | Waiting guests' names (K9); message texts on disk and in compressed traffic (K22) | Names in compressed traffic (K22); SRTP replays (K20): not tried |
+| Mutes | `mute-all` that misses a member, mutes later speakers or stays pending; `block-all` | A modified client's false acknowledgement (K19): argued, not tried |
+| False replies | Refused commands that take effect; answers before enforcement; the SDKs' false results; `no-recorder` (K7); delayed requests with a key (K14); repetitions after a refusal | A join that is repeated after its room was deleted |
+| Privacy | Waiting guests' names (K9); message texts on disk and in compressed traffic (K22); SRTP replays (K20) | Names in compressed traffic (K22); replays by an attacker who also drops packets |
 | Limits and text | The rate of commands; refusals below a limit; control characters | |
-| Messages and rosters | Confirmed messages lost with their nodes (K1); losses without a gap (K2); wrong rosters; repeated deliveries; needless resets (K18); missing echoes | An outdated last disk (K3): [the attempt](tombstones.md) failed. An unwitnessed rollback (K16): not tried. A message's second index (K17), which the SDKs hide. |
-| Webhooks | Retries that end after 5 minutes (K4) | A rolling restart before a loss of the store (K4): not tried |
-| Recordings | Recordings that end with their recorder; missing media without a gap; early sound; media from outside (K8); `compose`; false gaps and clicks | A screen that is idle at the start |
+| Messages and rosters | Confirmed messages lost with their nodes (K1); losses without a gap (K2); wrong rosters; repeated deliveries; needless resets (K18); missing echoes | An outdated last disk (K3): [the attempt](tombstones.md) failed. An unwitnessed rollback (K16): argued, not tried. A message's second index (K17), which the SDKs hide. |
+| Webhooks | Retries that end after 5 minutes (K4) | |
+| Recordings | Recordings that end with their recorder; missing media without a gap; early sound; media from outside (K8); `compose`; false gaps and clicks | An idle screen of a Go application that ignores keyframe requests |
 | Call records | False causes; halved loss | Understated stalls and the time before a takeover (K23): [the attempt](call-record-accuracy.md) failed |
-| Feedback loops | Healthy nodes that give up their rooms (K24); replaced and dropped standbys (K27, K28, K47); refusals beside a paused node (K46). K24, K27 and K28 are proven only in simulation and on one machine. | The default admission limit (K29); hanging joins in a partition (K31) |
+| Feedback loops | Healthy nodes that give up their rooms (K24); replaced and dropped standbys (K27, K28, K47); refusals beside a paused node (K46). With 400 nodes, no fault spread before the loss of a region. The two causes of [the collapse after it](full-size-run.md) are fixed, and have not run at that size. | The default admission limit (K29); hanging joins in a partition (K31) |
 | Unbounded work | Logs kept for a revocation; polling; refused transactions; the list of rooms | |
 | Connections | Stale DTLS flights (K33); one gateway that inherits all clients (K30); sessions lost to a client's own outage (K35); the checker's delayed packets (K41) | |
 | Sections | A move to a node without the relay; quiet long packets | A broken path between sections; the relay's egress (K32) |
-| Procedures | `retire --zone`; drained regions and nodes; a node that was lost over a minute before a power loss; an alert for undated tokens | Joins that wait after an orderly stop, or for a node that was just lost (K25); a store that waits for an absent member (K26); moving every store member; readiness without a store |
-| Media | Disabled tracks; blocked autoplay; constraints; `keepNames`; [one cause](bugs/sharp-stream-rests-after-takeover.md) of K37 | Idle screens (K48); a tile's other source (K12); promises 3 and 4 (K34, K36 to K40, K42 to K45, K49) |
-| Departed members | | K11: not tried |
+| Procedures | `retire --zone`; drained regions and nodes; a node that was lost over a minute before a power loss; an alert for undated tokens; readiness without a store | Joins that wait after an orderly stop, or for a node that was just lost (K25); a store that waits for an absent member (K26); moving every store member |
+| Media | Disabled tracks; blocked autoplay; constraints; `keepNames`; [one cause](bugs/sharp-stream-rests-after-takeover.md) of K37; idle screens (K48); needless ICE restarts; one cause of K36; part of K39 | A tile's other source (K12); promises 3 and 4 (K34, K36 to K40, K42 to K45, K49) |
+| Departed members | K11, in a room with a connected member | K11, in other rooms and in further sections |
 | Pages and the example | Nearly all | Those under [Features](../docs/known-issues.md#features) |
 | Tests | The flaky recovery test (K51); the test that passed by its seed (K55) | K63 is [traced](bugs/sharp-stream-behind-fallback-is-never-shown.md). The eased tests and checkers (K52 to K54, K56 to K62) and the marker that cannot fail (K64) are unchanged. |
 
@@ -39,24 +39,26 @@ K5, K13 and K15 cannot be fixed, short of refusing earlier SDKs. K65 was no bug.
 | The fixes of messages and recordings | 5 | Fixed |
 | The fixes of feedback loops and SDKs | 3, all regressions | Fixed |
 | The fixes of those finds | 1, a regression | Fixed, and not tested by another |
+| The run at full size | 4: the collapse of the gateways, moves and takeovers that strand clients, and rooms that were claimed from their standby | Fixed, and not run again at that size |
+| The fixes of repetitions, replays and moves | 5 regressions, and one lost message | Fixed and not tested by another, except one stated limit |
+| The faster joins and takeovers, rejoins and idle screens | 1 regression | Open: a page that closes as its first connection opens |
 | The changed tests and checkers | 1 | Fixed, except after three faults within 30 s |
 
 ## Leads
 
 Each was seen once, or only read.
 
-- After `remove` answered `not-found`, that identity's token joined.
-- An end can overtake its sender's own messages beyond the SDKs' window of 24 KiB.
-- A restore can revive a recording that was stopped after the backup. A recorder with a hung disk is untested.
+- A recorder with a hung disk is untested.
 - After a restore, a guest of the black-box workload waited 100 s for its admission. Its host probably could not resume.
 - A gateway of 0ebace08 that the store has excluded stays ready.
 - A failed path probe excludes a healthy node for 2 minutes. Exhausted reserved epochs block a standby's repair.
 - A fault of only the inbound MTU moved no room.
-- When a node with 4,100 rooms paused, both standbys took nearly every room.
 - The copy of a roster to a future standby is not paged, and traffic from a node to a gateway has no window.
 - Seed 1339 of `search --requests --extended` misses promise 3, and passes at 0ebace08. Not traced. With all options, 55 of 2,000 schedules missed it at 0ebace08 and 46 after the first fixes of the feedback loops. After the last, 47 of 1,573 did, against 44.
 - One such search had 9 missing echoes or receipts, against 3, and two needless gaps. Those two seeds pass since.
-- In one run of random faults, nine members got a `dataGap` just after a drain, without a loss of the store. The four that were inspected had missed nothing. `FindLastReceivedIndex` counts messages in flight.
-- Ctrl-C of `record ROOM` during an outage of its link exits with 0, although its stop is unconfirmed.
-- After any gap, both SDKs drop a server message that reuses an expired idempotency key.
-- A probe can raise the estimate 13% above the link. The resulting stall fails `TestLinkJustUnderTheNextLayerRarelySwitchesOrStalls` for about one seed in 50.
+- In two of three runs of the peak, the video gap after a crash is 0.9 and 1.2 s at p99, against 0.6 s at 0ebace08. Not traced. Suspects are the new owner's refusal of RTP before its nomination is acknowledged, and the upgrade that waits for a timely keyframe.
+- At full size, 13 tiles went back in time between the fallback stream and a sharp one, on two generators that were short of CPU. One cause of such a rewind is fixed since.
+- One run of a region's loss had 37 rejoins without a fault. Two seeds of the presenters had video gaps of 2.9 and 3.8 s on links of 350 kbps.
+- `search --requests` fails to converge in about one schedule of 200, as before. Seeds 4200020 and 4200300 with `--extended`, and 4200270, fail only since the faster join.
+- A cancelled join that was repeated after 11 minutes added a member. A member stayed listed 25 s after a wipe of the store.
+- Nine marked tests now pass, for unknown reasons. `TestFaultsDoNotSpreadAmongNodesWithLimitedCPU` failed on one of ten other seeds.

@@ -12,6 +12,6 @@ Each asserted a behaviour that [the new rule](harmless-rejoins.md) changes on pu
 | `TestMemberWithOnlySignallingCostsTheOthersAtMostOneRejoin`, `…NoRejoin` | At most one rejoin with an ICE restart, and none at a drain. | `TestMemberWithOnlySignallingRestartsNoPathOfTheOthers`: at most one such brief rejoin, or two at a drain, and no ICE restart. |
 | `TestSenderThatReturnsWithoutMediaAfterATakeoverCausesRejoinByTheDeadline` | The listener rejoins within 1 s of the sender's return. | It rejoins within 1 s of the takeover, and the sender's own rejoin outlasts its return. |
 
-The last three rows allow rejoins that the old tests forbade. That is the cost of deleting the proofs of absence.
+The last three rows allow rejoins that the old tests forbade. That is the cost of deleting the proofs of absence. An independent tester (a model) confirmed that they are weaker in this, and stricter about ICE restarts.
 
 `TestRejoinEndsWhenASuspendedOwnerContinues` lost its marker. A beacon behind an offer now counts as sent after that offer's request, which corrects the offset of a clock that has stopped.
