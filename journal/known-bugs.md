@@ -56,7 +56,7 @@ Each was seen once, or only read.
 - The copy of a roster to a future standby is not paged, and traffic from a node to a gateway has no window.
 - Seed 1339 of `search --requests --extended` misses promise 3, and passes at 0ebace08. Not traced. With all options, 55 of 2,000 schedules missed it at 0ebace08 and 46 after the first fixes of the feedback loops. After the last, 47 of 1,573 did, against 44.
 - One such search had 9 missing echoes or receipts, against 3, and two needless gaps. Those two seeds pass since.
-- In two of three runs of the peak, the video gap after a crash is 0.9 and 1.2 s at p99, against 0.6 s at 0ebace08. Not traced. Suspects are the new owner's refusal of RTP before its nomination is acknowledged, and the upgrade that waits for a timely keyframe.
+- The [refusal of replays](bugs/srtp-replay-after-takeover.md) adds 140 to 320 ms to the video gap after a kill, at p99. Requesting keyframes only after the nomination's acknowledgement may win that back.
 - At full size, 13 tiles went back in time between the fallback stream and a sharp one, on two generators that were short of CPU. One cause of such a rewind is fixed since.
 - One run of a region's loss had 37 rejoins without a fault. Two seeds of the presenters had video gaps of 2.9 and 3.8 s on links of 350 kbps.
 - `search --requests` fails to converge in about one schedule of 200, as before. Seeds 4200020 and 4200300 with `--extended`, and 4200270, fail only since the faster join.

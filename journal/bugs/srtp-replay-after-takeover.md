@@ -47,4 +47,7 @@ A lost or slow acknowledgement now costs live packets. The gaps in ms, as p50 / 
 
 No run had a violation. With `region-loss.yaml --scale 0.1`, the same seeds had equal audio gaps, and one video median rose by 27 ms.
 
+Those runs had silent failures, and missed a cost. After a kill, with half of 420 members on weak links, the video gap at p99 rises from 551, 557 and 476 ms to 692, 703 and 793 ms with this commit alone (`sim`, seeds 1 to 3). Audio is unchanged.
+That probably explains why two of three runs of the peak have 0.9 and 1.2 s, against 0.6 s. An untested guess at the cause: a keyframe that was requested before the acknowledgement is refused too.
+
 **What is left** needs an attacker who also drops the client's packets: a stream that delivers nothing for a second after the takeover, or an acknowledgement that is withheld for that long. RTCP can still be replayed until the client's first report.
