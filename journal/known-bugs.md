@@ -42,6 +42,7 @@ K5, K13 and K15 cannot be fixed, short of refusing earlier SDKs. K65 was no bug.
 | The run at full size | 4: the collapse of the gateways, moves and takeovers that strand clients, and rooms that were claimed from their standby | Fixed, and not run again at that size |
 | The fixes of repetitions, replays and moves | 5 regressions, and one lost message | Fixed and not tested by another, except one stated limit |
 | The faster joins and takeovers, rejoins and idle screens | 1 regression | Open: a page that closes as its first connection opens |
+| The gateway's listener, and the fixes of those regressions | 4, of which 3 are regressions | Open: a starved first join, a stranded client at SIGTERM, a false error of `EndRoom`, and a longer retention |
 | The changed tests and checkers | 1 | Fixed, except after three faults within 30 s |
 
 ## Leads
@@ -61,4 +62,6 @@ Each was seen once, or only read.
 - One run of a region's loss had 37 rejoins without a fault. Two seeds of the presenters had video gaps of 2.9 and 3.8 s on links of 350 kbps.
 - `search --requests` fails to converge in about one schedule of 200, as before. Seeds 4200020 and 4200300 with `--extended`, and 4200270, fail only since the faster join.
 - A cancelled join that was repeated after 11 minutes added a member. A member stayed listed 25 s after a wipe of the store.
+- A gateway whose `accept` fails for lack of files does not report saturation.
+- The script of a node that cannot reach a new store fails in about half of its runs. Its client signs its token before the loss is noticed, gets `token-expired`, and signs no other.
 - Nine marked tests now pass, for unknown reasons. `TestFaultsDoNotSpreadAmongNodesWithLimitedCPU` failed on one of ten other seeds.

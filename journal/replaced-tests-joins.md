@@ -13,4 +13,4 @@ The stub handler of `firefox-retry.test.js` has gained `createFirstMessage`, whi
 The two rooms' misses are real and stay open: with 80 ms of jitter, the estimates of some calls take 20 s to rise.
 An independent tester (a model) found the two means weaker than the single rooms. So the single-room limits remain, on six seeds, as the expected failures `TestNoRoomStallsBesideACompetingUpload` and `TestJitterLowersTheQualityOfNoRoom`.
 
-`TestLoadEmulatesRegionsOfExistingCluster` required that an acknowledgement take three round trips of 220 ms, to show that the distance is emulated. A join now takes two, so it requires 440 ms. Two round trips of the link alone are 40 ms.
+`TestLoadEmulatesRegionsOfExistingCluster` required that an acknowledgement take three round trips of 220 ms, to show that the distance is emulated. A join now takes two, so it requires 440 ms. Two round trips of the link alone are 40 ms. An independent tester (a model) found that as strict.

@@ -12,3 +12,5 @@ Each browser test that had changed since f1522e6c, and `call`, `recovery` and `r
 - `call.test.js`, once: the third participant's join did not complete, and the page's error was not recorded. On a single core the same join exceeds the SDK's 30 s in 3 of 5 runs, and in 4 of 4 at f1522e6c, so it is probably starvation and no regression. Why the servers did not confirm those joins was not traced.
 
 Each of these tests passed on two cores, in one or two runs.
+
+An independent tester (a model) read the change, and found it as strict. It does not cover a delayed early join.
