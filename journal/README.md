@@ -140,6 +140,7 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [What the correctness fixes cost](cost-of-the-fixes.md), and [those since 0ebace08](cost-since-0ebace08.md)
 - [Scripts for separate machines](separate-machines.md)
 - [The peak at full size](full-size-run.md)
+- [What the work on speed gained](speed-since-0ebace08.md), and [the figures before it](peak-figures-of-0ebace08.md)
 - [The memory layout of forwarding, and profile-guided optimization](forwarding-layout.md)
 - [What each message costs](message-cost.md)
 

@@ -42,6 +42,8 @@ The script missed the function by which a server writes to TCP, so "sending" is 
 - **The loss of a region is the worst gap.** The machines were busy, above all with packets in their tunnels. The last nodes were no busier: they are those that recovered a room late, without its standby.
 - So the order became: the collapse after a region's loss, the commit of a join, the takeover and its claim, and then the cost of a packet.
 
+[The figures after that work](speed-since-0ebace08.md) are from one machine.
+
 ## Earlier runs
 
 This table comes from the three [runs on separate machines](scale-regions.md) of `full-peak-regions.yaml`, one run each.

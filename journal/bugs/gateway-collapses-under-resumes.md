@@ -22,4 +22,15 @@ While it closes any, it tells the nodes that it is saturated, so they time none 
 
 My first experiment gave the survivor 12,000 clients and about a third of a core. Their heartbeats alone need more, so no gateway could have carried them. The old one then served almost none.
 
+**Result.** `NODES=210 bench/resume/run.sh 9000` gives the survivor about half a core. It ran alternately without and with these changes alone, on an idle machine, with seeds 511 to 513.
+
+| | Before | After |
+|---|---|---|
+| Time until it has every member | Not within 36 s; not within 36 s; 21 s | 24; 12; 30 s |
+| Readings of its metrics that took over 1 s, of 12 | 12; 12; 5 | 0; 0; 0 |
+| Connections to nodes that ended | 420; 599; 0 | 0; 0; 0 |
+| Final rosters with a violation | 1,528; 0; 0 | 0; 0; 0 |
+
+It now recovers, but slowly, and in one run later than before. Its count of connections still falls at times, so some clients that it has taken give up; that is not traced. The next run at full size must show whether this suffices.
+
 **Tests.** `internal/transport/tcp/paced_listener_test.go`. The collapse itself needs processes and a starved core, so it is a benchmark: `bench/resume/run.sh`.

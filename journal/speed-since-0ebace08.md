@@ -1,0 +1,25 @@
+# What the work on speed gained
+
+All changes together, against 0ebace08: three runs of each, alternately, on an idle machine with 32 cores, with seeds that tuned nothing. The figures are in the order of the runs. The linked entries have each gain alone.
+The budget for separate machines holds one more run at full size, which is kept for the last fixes. So [the table](where-the-time-goes.md#at-full-size) has not been measured again.
+
+| Figure | Limit | Goal | 0ebace08 | After | What stands in the way |
+|---|---|---|---|---|---|
+| **`peak.yaml`, 180 s, at baec8044** | | | | | |
+| [First audio](join-round-trips.md), p99, s | 0.7 | 1.4 | 1.79, 1.74, 1.69 | 1.41, 1.42, 1.41 | A lost SYN costs 1 s. |
+| Participants a core | 790 | 400 | 276, 289, 314 | 323, 327, 316 | The kernel and SRTP take [1.5 ms](message-cost.md) of the 2.5 that the goal allows, and [forwarding](forwarding-layout.md) would have to halve. |
+| Worst-1% stall, % | 1.4 | 1.5 | 1.94, 1.84, 1.74 | 1.99, 1.87, 1.74 | [Collapses of downlinks](weak-uplinks.md) are 1.75 of 2.1 points. |
+| Audio gap after a crash, p99, ms | | | 370, 385, 305 | 375, 420, 372 | |
+| Video gap, p99, ms | | | 636, 613, 604 | **946, 645, 1,227** | The [refusal of replays](bugs/srtp-replay-after-takeover.md) |
+| **`region-loss.yaml`, 80 s, at 7cbba508** | | | | | |
+| First audio before the loss, p99, s | 0.7 | 1.4 | 2.39, 2.34, 2.53 | 1.71, 2.02, 1.72 | The commit across regions takes 0.85 s at p99. |
+| The same in the surge that the loss hits | | | 3.8, 7.9, 4.5 | **4.5,** 5.5, **6.0** | Not traced |
+| [Audio gap](region-takeover.md), p50, ms | 450 | | 756, 775, 784 | 570, 583, 504 | A node may pause for 200 ms without losing its rooms. |
+| Audio gap, p99, ms | | | 1,199, 1,122, 1,053 | **1,731,** 753, **1,149** | Probably members who have just joined |
+| [Clients that restart ICE](harmless-rejoins.md), % | 0 | 5 | 68, 83, 86 | 0.4, 0.4, 0.4 | A further 1.1, 0 and 0.7% got a new session. |
+| Misses of promise 3 | | 0 | 1, 0, 0 | 0, 0, 1 | A weak receiver's paused tile |
+| **The presenters, in `sim`, on six seeds** | | | | | |
+| [Worst-1% stall](screen-stall.md), mean of the seeds, % | 1.7 | 3 | 5.17, before the change for screens | 5.24 | The wait for media connections, and collapsing uplinks |
+
+The takeover itself takes 0.27 s at p50 and 0.38 to 0.42 s for the last room in `sim`, against a goal of 0.3 and 0.4 s. The host took CPU time from the first three runs of `region-loss`, two of which were those of 0ebace08.
+The cost of a core varies with the host by more than the gain, so the paired runs of the two entries on cost measure it better: 7.6% and 2.2%.
