@@ -24,11 +24,12 @@ func (c *Connection) sendAttach(b *binding) {
 	if b == c.getMediaBinding() {
 		c.state.IsSessionLost = c.state.IsSessionLost || b.route.owner.Epoch < b.servedEpoch
 	}
+	isRedirected := b.epoch != 0 && b.epoch != b.route.owner.Epoch
 	b.attachmentID, b.linkID, b.epoch = c.gateway.allocateID(), b.route.link.peer.LinkID, b.route.owner.Epoch
 	c.gateway.attachments[b.attachmentID] = c
 	attach := c.state
 	attach.Room, attach.AttachmentID, attach.LinkID, attach.Epoch = b.route.room, b.attachmentID, b.linkID, b.epoch
-	attach.SizeHint = b.route.sizeHint
+	attach.SizeHint, attach.IsRedirected = b.route.sizeHint, isRedirected
 	attach.IsMediaSilent, attach.AcceptsBeacon, attach.AcceptsFallback = c.isMediaSilent, c.acceptsBeacon, c.acceptsFallback
 	attach.IsReattachment, attach.IsEarly = c.hasSentJoined, c.earlyRequestID != "" && !c.isAdmitted()
 	b.route.link.send(&wire.Envelope{Attach: &attach})

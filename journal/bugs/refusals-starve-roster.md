@@ -14,6 +14,6 @@
 
 Answering `forbidden` beyond the limit without storing it was rejected: a repetition could succeed after a promotion. Letting changes pass the records would have left the writes unbounded.
 
-**Cost.** Beyond the limit a client sees `forbidden` only in the error's message. Each command still costs its gateway a read. Refusals of hosts and of keyed requests have no limit for the room.
+**Cost.** Beyond the limit a client sees `forbidden` only in the error's message. Each command still costs its gateway a read. Refusals of hosts and of keyed requests got [their limits](results-of-hosts-delay-the-roster.md) later.
 
 **Tests.** `refusal_limit_test.go` in `internal/sfu/moderation`.

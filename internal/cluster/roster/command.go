@@ -84,9 +84,6 @@ func (w *Writer) StageCallResult(id CommandID, result CallResult) {
 	}
 }
 
-// HasResultBacklog reports whether a further CallResult could leave roster changes less than half of a transaction.
-func (w *Writer) HasResultBacklog() bool { return len(w.stagedRemovals) >= maxBatchSize/2 }
-
 // FindCallResult returns what StageCallResult has kept for id.
 func (w *Writer) FindCallResult(id CommandID) (result CallResult, isFound bool) {
 	key, hasKey := w.getCallKey(id)

@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -30,5 +31,25 @@ func TestRoomThatStoresAKeyStartsInItsFirstMembersRegion(t *testing.T) {
 			t.Errorf("joinDelay %s: the owner is in %q, expected %q", joinDelay, owner.Region, expectedRegion)
 		}
 		endRoom()
+	}
+}
+
+func TestKeyedRequestsToAnEmptyRoomDoNotBlockItsFirstJoin(t *testing.T) {
+	t.Parallel()
+	for _, interval := range []time.Duration{20 * time.Millisecond, 200 * time.Millisecond} {
+		c := newRegionalCluster(t, 2, 0)
+		backend, requestCount := c.Gateways[0], 0
+		c.Loop.RunEvery(interval, func() {
+			requestCount++
+			backend.Run(func() {
+				backend.Gateway.RunWithIdempotencyKey(strconv.Itoa(requestCount), func() {
+					backend.Gateway.SendData("room", "", "", "text", func(*protocol.Error) {})
+				})
+			})
+		})
+		c.Loop.RunFor(2 * time.Second)
+		client := c.NewClient("room")
+		client.Claims.Region = c.Gateways[1].Region
+		c.WaitUntil(3*time.Second, "the join is confirmed", client.Start().IsConfirmed)
 	}
 }

@@ -42,16 +42,22 @@ func (n *Node) checkRoomCapacity(sizeHint int) (expectedCount int, refusal *prot
 	return expectedCount, capacity.Admit(n.getAdmissionLoad(), expectedCount)
 }
 
-// deferJoinFromOtherRegion releases a room that needsAdmission if memberRegion is not the node's, so that the gateway
-// places it by its first member. It reports whether joins are deferred. They run here if the room still needs this owner.
-func (r *ownedRoom) deferJoinFromOtherRegion(memberRegion string) bool {
-	n := r.node
+// A room that needsAdmission is released if its node does not suit a first join, so that the gateway places it by that
+// join. A request of the server API may claim it again first, so a join that IsRedirected is decided where it arrives.
+
+// deferJoinFromOtherRegion releases the room if the region of request is not the node's. It reports whether request is
+// deferred. That runs here if the room still needs this owner.
+func (r *ownedRoom) deferJoinFromOtherRegion(request *wire.Attach) bool {
+	n, memberRegion := r.node, request.Member.Region
+	if request.IsRedirected {
+		return false
+	}
 	if r.reservation.hasTriedRelease || memberRegion == "" || n.self.Region == "" || memberRegion == n.self.Region {
 		return r.reservation.isPending
 	}
 	r.reservation.hasTriedRelease, r.reservation.isPending = true, true
 	n.loop.RunAfter(max(0, r.occupiedTime.Add(minReleaseDelay).Sub(n.loop.Now())), func() {
-		if r.reservation.isPending = false; !r.isClosed && r.roster.IsEmpty() {
+		if r.reservation.isPending = false; !r.isClosed && r.reservation.needsAdmission && r.roster.IsEmpty() {
 			r.releaseIfSettled()
 		}
 		if !r.isClosed {
@@ -63,12 +69,15 @@ func (r *ownedRoom) deferJoinFromOtherRegion(memberRegion string) bool {
 
 // admitFirstJoin runs the admission that the room's claim omitted. If it fails, the room is released so that
 // the gateway places it again, or refuse is called if the room still needs this owner.
-func (r *ownedRoom) admitFirstJoin(sizeHint int, refuse func(*protocol.Error)) bool {
-	expectedCount, refusal := r.node.admitRoom(sizeHint)
+func (r *ownedRoom) admitFirstJoin(request *wire.Attach, refuse func(*protocol.Error)) bool {
+	expectedCount, refusal := r.node.admitRoom(request.SizeHint)
 	if refusal == nil {
 		r.reservation.needsAdmission = false
-		r.reserveGrowth(expectedCount, sizeHint > 0)
+		r.reserveGrowth(expectedCount, request.SizeHint > 0)
 		return true
+	}
+	if request.IsRedirected {
+		refuse(refusal)
 	}
 	r.node.loop.RunAfter(minReleaseDelay, func() {
 		if !r.isClosed && r.reservation.needsAdmission && r.roster.IsEmpty() {

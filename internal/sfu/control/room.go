@@ -291,8 +291,8 @@ func (h roomHost) HandleUnreplicatedMember(id protocol.MemberID, isResuming bool
 
 func (h roomHost) HandleCountChange() { h.room.updateCounts() }
 
-func (h roomHost) AdmitRoom(sizeHint int, memberRegion string, refuse func(*protocol.Error)) bool {
-	return !h.room.reservation.needsAdmission || h.room.deferJoinFromOtherRegion(memberRegion) || h.room.admitFirstJoin(sizeHint, refuse)
+func (h roomHost) AdmitRoom(request *wire.Attach, refuse func(*protocol.Error)) bool {
+	return !h.room.reservation.needsAdmission || h.room.deferJoinFromOtherRegion(request) || h.room.admitFirstJoin(request, refuse)
 }
 
 func (h roomHost) IsDeferringJoins() bool {

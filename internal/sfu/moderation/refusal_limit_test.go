@@ -1,11 +1,15 @@
 package moderation_test
 
 import (
+	"slices"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/gateway"
+	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -34,13 +38,7 @@ func TestForbiddenCommandsDoNotDelayTheRoster(t *testing.T) {
 			m.StoreReplyJitter = 600 * time.Millisecond
 			m.startForbiddenCommands(m.guests[2:], testCase.sequenceStep)
 			m.Loop.RunFor(20 * time.Second)
-			joiner, leaver, removed := m.NewClient(room).Start(), m.guests[0], m.guests[1]
-			leaver.Leave()
-			m.host.SendCommand(command{Action: protocol.ActionRemove, Identity: removed.Claims.Identity})
-			// The gateway's read, the transaction in flight and the change's own each take up to StoreReplyJitter.
-			m.WaitUntil(4*m.StoreReplyJitter, "the join, leave and removal are confirmed", func() bool {
-				return joiner.IsConfirmed() && leaver.HasLeft && removed.HasLeft
-			})
+			m.checkRosterIsPrompt()
 		})
 	}
 }
@@ -65,4 +63,90 @@ func TestForbiddenCommandsOfAllMembersShareOneLimitOfWrites(t *testing.T) {
 		}
 		m.checkCommand(m.host, command{Action: protocol.ActionRemove, Identity: m.host.Claims.Identity}, protocol.ErrorBadRequest)
 	}
+}
+
+func TestRefusalsOfHostsAndOfKeyedRequestsDoNotDelayTheRoster(t *testing.T) {
+	t.Parallel()
+	const hostCount, absentIdentity, formerIdentity = 60, "absent", "former"
+	startCommands := func(action protocol.CommandAction, sources protocol.Publishing) func(*meeting) {
+		return func(m *meeting) {
+			sequence := uint32(0)
+			m.Loop.RunEvery(protocol.CommandInterval, func() {
+				sequence++
+				for _, host := range m.guests[2:] {
+					host.RepeatCommand(sequence, command{Action: action, Identity: absentIdentity, Sources: sources})
+				}
+			})
+		}
+	}
+	startRequests := func(start func(*gateway.Gateway)) func(*meeting) {
+		return func(m *meeting) {
+			backend, requestCount := m.Gateways[0], 0
+			m.Loop.RunEvery(3*time.Millisecond, func() {
+				requestCount++
+				backend.Run(func() {
+					backend.Gateway.RunWithIdempotencyKey(strconv.Itoa(requestCount), func() { start(backend.Gateway) })
+				})
+			})
+		}
+	}
+	ignoreError := func(*protocol.Error) {}
+	for name, startLoad := range map[string]func(*meeting){
+		"a host's admit":  startCommands(protocol.ActionAdmit, protocol.Publishing{}),
+		"a host's mute":   startCommands(protocol.ActionMute, microphone),
+		"a host's remove": startCommands(protocol.ActionRemove, protocol.Publishing{}),
+		"send-data":       startRequests(func(g *gateway.Gateway) { g.SendData(room, absentIdentity, "", "text", ignoreError) }),
+		"remove":          startRequests(func(g *gateway.Gateway) { g.RemoveMember(room, formerIdentity, controltest.MapPending(ignoreError)) }),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := startMeeting(t, 0, hostCount+2)
+			m.leaveRoom(m.joinAs(formerIdentity))
+			for _, guest := range m.guests[2:] {
+				m.runHostCommands(command{Action: protocol.ActionPromote, Identity: guest.Claims.Identity, Rights: hostRight})
+				m.Loop.RunFor(protocol.CommandInterval)
+			}
+			m.StoreReplyJitter = 600 * time.Millisecond
+			startLoad(m)
+			m.Loop.RunFor(6 * time.Second)
+			m.checkRosterIsPrompt()
+		})
+	}
+}
+
+func TestRepetitionWithAKeyKeepsItsNotFoundBeyondTheLimitOfResults(t *testing.T) {
+	t.Parallel()
+	m := startMeeting(t, 0, 0)
+	mute := func(g *gateway.Gateway, done func(*protocol.Error)) {
+		g.MuteMember(room, "late", microphone, controltest.MapPending(done))
+	}
+	m.checkCallWithKey(0, "first", mute, protocol.ErrorNotFound)
+	backend, codes := m.Gateways[0], map[string]protocol.ErrorCode{}
+	var keys []string
+	for index := range 100 {
+		keys = append(keys, strconv.Itoa(index))
+	}
+	for _, key := range append(keys, "first") {
+		backend.Run(func() {
+			backend.Gateway.RunWithIdempotencyKey(key, func() { mute(backend.Gateway, func(err *protocol.Error) { codes[key] = err.Code }) })
+		})
+	}
+	m.WaitUntil(time.Second, "every request has an answer", func() bool { return len(codes) == len(keys)+1 })
+	checkEqual(t, "the code of the repetition", protocol.ErrorNotFound, codes["first"])
+	limitedIndex := slices.IndexFunc(keys, func(key string) bool { return codes[key] == protocol.ErrorRateLimited })
+	if limitedIndex < 0 {
+		t.Fatalf("codes is %v, expected some %s", codes, protocol.ErrorRateLimited)
+	}
+	m.joinAs("late")
+	m.checkCallWithKey(0, keys[limitedIndex], mute, "")
+}
+
+func (m *meeting) checkRosterIsPrompt() {
+	joiner, leaver, removed := m.NewClient(room).Start(), m.guests[0], m.guests[1]
+	leaver.Leave()
+	m.host.SendCommand(command{Action: protocol.ActionRemove, Identity: removed.Claims.Identity})
+	// The gateway's read, the transaction in flight and the change's own each take up to StoreReplyJitter.
+	m.WaitUntil(4*m.StoreReplyJitter, "the join, leave and removal are confirmed", func() bool {
+		return joiner.IsConfirmed() && leaver.HasLeft && removed.HasLeft
+	})
 }

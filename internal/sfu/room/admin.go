@@ -88,6 +88,9 @@ func (r *Room) endMeeting(request *wire.AdminRequest, reply func(wire.AdminReply
 	staged := r.writer.Staged
 	// An earlier delivery of request, a concurrent request or roster.MeetingTimeout may have ended it.
 	hasEnded := max(r.writer.GetEndVersion(), staged.GetMeeting().StartVersion) >= request.RosterVersion
+	if request.WasEmpty && !r.admitResult(request, request.NewAbsenceError(), reply) {
+		return
+	}
 	version := staged.GetVersion()
 	if hasEnded {
 		version = min(request.RosterVersion, version)
@@ -171,6 +174,9 @@ func (r *Room) removeIdentity(request *wire.AdminRequest, reply func(wire.AdminR
 	record, leave := r.findTarget(request)
 	if request.Command.SenderID != 0 && !wasPresent && leave != nil && !moderation.HoldsAdmission(r.writer, leave, r.loop.GetWallTime()) {
 		record = nil
+	}
+	if !wasPresent && !r.admitResult(request, request.NewAbsenceError(), reply) {
+		return
 	}
 	if record != nil {
 		r.writer.StageRevocation(record.Identity, record.Token, request.WallTime.ToStandard().UnixMilli())

@@ -28,7 +28,7 @@ func (r *Room) handleAttach(a *attachment) {
 		r.host.HandleUnreplicatedMember(request.ID, true)
 	}
 	isNewJoin := request.ID == 0 && r.writer != nil && r.writer.Staged.FindRequest(request.Identity, request.RequestID) == 0
-	if isNewJoin && !r.host.AdmitRoom(a.Request.SizeHint, request.Region, a.refuseIfWaiting) {
+	if isNewJoin && !r.host.AdmitRoom(a.Request, a.refuseIfWaiting) {
 		return
 	}
 	// A join that waits out a move lands on the new owner, instead of rejoining there.

@@ -2,7 +2,6 @@ package room
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
@@ -61,34 +60,9 @@ func (r *Room) runCommand(request wire.AdminRequest, reply func(wire.AdminReply)
 func (r *Room) refuseCommand(request *wire.AdminRequest, refusal *protocol.Error, reply func(wire.AdminReply)) {
 	if refusal.Code == protocol.ErrorUnavailable || refusal.Code == protocol.ErrorRateLimited {
 		reply(wire.AdminReply{Error: refusal})
-	} else if limitError := r.chargeRefusal(request, refusal); limitError != nil {
-		reply(wire.AdminReply{Error: limitError})
-	} else {
+	} else if r.admitResult(request, refusal, reply) {
 		r.stageResult(request, roster.CallResult{Refusal: refusal})
 		r.replyAfterCommit(wire.AdminReply{Error: refusal}, reply)
-	}
-}
-
-// chargeRefusal returns ErrorRateLimited if the room cannot store refusal now. All senders without the host right share
-// the limit of one identity, and a part of each transaction, so that their number adds no writes and no backlog.
-func (r *Room) chargeRefusal(request *wire.AdminRequest, refusal *protocol.Error) *protocol.Error {
-	sender := r.writer.Staged.GetMember(request.Command.SenderID)
-	if sender == nil || sender.Rights.IsHost ||
-		!r.writer.HasResultBacklog() && r.refusalLimiter.ChargeCommand(r.loop.Now(), identityBurstCommands) == nil {
-		return nil
-	}
-	return &protocol.Error{
-		Code: protocol.ErrorRateLimited, RetryAfterMillis: time.Second.Milliseconds(),
-		Message: fmt.Sprintf("the room has refused too many commands; this one would now get %s: %s", refusal.Code, refusal.Message),
-	}
-}
-
-// stageResult stores the outcome of a request that can be repeated, unless a change names it.
-func (r *Room) stageResult(request *wire.AdminRequest, result roster.CallResult) {
-	sender := r.writer.Staged.GetMember(request.Command.SenderID)
-	isRepeatable := request.HasIdempotencyKey || sender != nil && sender.RequestID == request.RequestID
-	if isRepeatable && r.writer.Staged.FindCommand(request.Command) == nil {
-		r.writer.StageCallResult(request.Command, result)
 	}
 }
 

@@ -107,6 +107,9 @@ func (r *Room) enforceForAll(isCovered func(*roster.Record) bool, reply func(wir
 
 // enforceAbsence answers a restriction that has no member with ErrorNotFound, once the leaves that it covers are enforced.
 func (r *Room) enforceAbsence(request *wire.AdminRequest, reply func(wire.AdminReply)) {
+	if !r.admitResult(request, request.NewAbsenceError(), reply) {
+		return
+	}
 	r.stageResult(request, roster.CallResult{Version: r.writer.Staged.GetVersion(), WasAbsent: true})
 	restriction := enforcement.Restriction{Version: r.writer.Staged.GetVersion(), CoversEveryone: true}
 	if request.GetRestrictedIdentity() != "" {

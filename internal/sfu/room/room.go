@@ -47,7 +47,7 @@ type Host interface {
 	// HandleCountChange means that GetParticipantCount may have changed.
 	HandleCountChange()
 	// AdmitRoom precedes each new join. If the node has no capacity for the room, it calls refuse later.
-	AdmitRoom(sizeHint int, memberRegion string, refuse func(*protocol.Error)) (isAdmitted bool)
+	AdmitRoom(request *wire.Attach, refuse func(*protocol.Error)) (isAdmitted bool)
 	// AdmitMember decides on a new join.
 	AdmitMember(request *wire.Attach) Admission
 	// IsDeferringJoins reports whether joins must wait for Room.RunDeferred.
@@ -129,8 +129,7 @@ type Room struct {
 	rateLimiters, commandLimiters map[string]wire.RateLimiter
 	// pacedMembers holds the members whose update waits for its turn.
 	pacedMembers []*Member
-	// refusalLimiter paces the stored refusals of all members without the host right.
-	refusalLimiter wire.RateLimiter
+	resultUsages [senderClassCount]resultUsage
 	// ownChangeLimiter paces the commands of members for their own entries.
 	ownChangeLimiter  wire.RateLimiter
 	sweepBudget       moderation.SweepBudget

@@ -63,12 +63,12 @@ type testOwner struct {
 	closedIDs []uint64
 }
 
-func (o *testOwner) HandleUnreplicatedMember(protocol.MemberID, bool)  {}
-func (o *testOwner) HandleCountChange()                                {}
-func (o *testOwner) AdmitRoom(int, string, func(*protocol.Error)) bool { return true }
-func (o *testOwner) AdmitMember(*wire.Attach) room.Admission           { return room.Admission{} }
-func (o *testOwner) HandleLeaveAck(*roster.Record)                     {}
-func (o *testOwner) IsDeferringJoins() bool                            { return false }
+func (o *testOwner) HandleUnreplicatedMember(protocol.MemberID, bool)   {}
+func (o *testOwner) HandleCountChange()                                 {}
+func (o *testOwner) AdmitRoom(*wire.Attach, func(*protocol.Error)) bool { return true }
+func (o *testOwner) AdmitMember(*wire.Attach) room.Admission            { return room.Admission{} }
+func (o *testOwner) HandleLeaveAck(*roster.Record)                      {}
+func (o *testOwner) IsDeferringJoins() bool                             { return false }
 
 func (o *testOwner) CheckSections(wire.SectionRestriction, []protocol.MemberID) wire.Enforcement {
 	return wire.Enforcement{IsEnforced: true}
