@@ -11,6 +11,6 @@ No optional change starts in a room with a connected client that has no signalli
 
 **Cost.** One such client keeps its room on an overloaded node, and keeps `admin drain` from ending, until its signalling returns or its media stops.
 
-**Open.** An independent tester (a model) showed that a node which must exit still chooses its first standby, although the client knows only the second.
+That first fix left [the choice of the standby](move-ignores-the-second-standby.md) wrong.
 
 **Test.** `TestNoRoomMovesAwayFromClientsWithoutSignalling`. The rule also covers a starved node, for which I found no case that failed before.

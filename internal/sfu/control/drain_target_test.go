@@ -129,3 +129,20 @@ func TestDrainedNodeHandsOverMembersWhoseMediaDoesNotReturn(t *testing.T) {
 	owner.IsMediaBlocked = true
 	c.WaitUntil(40*time.Second, "the standby owns the room", func() bool { return len(standby.Node.GetStatus().OwnedRooms) == 1 })
 }
+
+// Without the store, the drained node could not become a standby and take the room back.
+func TestDrainWaitsForPeerThatHasJustLostItsClients(t *testing.T) {
+	t.Parallel()
+	for _, duration := range []time.Duration{10 * time.Millisecond, 150 * time.Millisecond, 300 * time.Millisecond} {
+		c := controltest.New(t, controltest.Options{NodeCount: 2, Seed: *clusterSeed})
+		clients := startPairs(c, "call-", 4)
+		waitForMedia(t, c, time.Second, clients)
+		c.Loop.RunFor(3 * time.Second)
+		owner, standby := c.Nodes[0], c.Nodes[1]
+		clients = slices.DeleteFunc(clients, func(member *client) bool { return member.GetMediaNode() != owner })
+		c.IsStoreDown, standby.IsMediaBlocked = true, true
+		c.Loop.RunFor(duration)
+		owner.Run(func() { owner.Node.Drain(func() {}) })
+		checkMediaHolds(t, c, 10*time.Second, clients, standby)
+	}
+}

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 )
 
@@ -60,7 +59,6 @@ func TestRoomStaysIfItsMoveForOneClientWouldCutOffAnother(t *testing.T) {
 
 func TestRoomMovesForClientThatReachesOnlyItsSecondStandby(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Mark(t, "a move goes to the first standby, which is not replaced for one client")
 	c, clients, owner := startRoomWithBlockedNewcomer(t)
 	_, first := c.GetRoles(room)
 	first.BlockedClients = owner.BlockedClients

@@ -90,7 +90,8 @@ func (r *ownedRoom) handleClientSurvey(survey section.ClientSurvey) {
 	if len(failed) == 0 || r.media.HasJustMoved() {
 		return
 	}
-	if link := r.findHealthyTarget(); link != nil && (len(failed) >= detector.MinAffectedCount || connectedCount == 0 || r.canMoveFor(failed[0], link)) {
+	if r.findHealthyTarget() != nil && (len(failed) >= detector.MinAffectedCount || connectedCount == 0 ||
+		slices.ContainsFunc(r.standbys.ListMoveTargets(), func(link *replication.Link) bool { return r.canMoveFor(failed[0], link) })) {
 		r.mover.StartTrial(wire.Trial{Fault: wire.FaultConnection, MemberIDs: r.media.ListAffected(wire.FaultConnection)})
 	}
 }

@@ -48,3 +48,34 @@ func startDrainByOperator(c *cluster, node *process) {
 }
 
 func slowDownNode(_ *cluster, node *process) { node.Workers.CPUPerSession = 0.85 / 30 }
+
+// The client has not learnt of the new near standby, and still knows the far one.
+func TestRoomGoesToTheStandbyThatAClientWithoutSignallingKnows(t *testing.T) {
+	t.Parallel()
+	for name, removeOwner := range map[string]func(*cluster, *process){
+		"exit": func(c *cluster, owner *process) {
+			isDrained := false
+			owner.Run(func() { owner.Node.Drain(func() { isDrained = true }) })
+			c.WaitUntil(10*time.Second, "the drain is done", func() bool { return isDrained })
+			owner.Kill()
+		},
+		"crash": func(_ *cluster, owner *process) { owner.Kill() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newRegionalCluster(t, 4, 0)
+			clients := joinFromRegions(c, room, "us", "us", "us")
+			waitForHolderRegions(c, 10*time.Second, room, "us us eu")
+			c.Loop.RunFor(2 * time.Second)
+			clients[0].IsSignallingBlocked = true
+			owner, near := c.GetRoles(room)
+			near.Kill()
+			c.Loop.RunFor(12 * time.Second)
+			waitForHolderRegions(c, 0, room, "us us eu")
+			removeOwner(c, owner)
+			waitForMedia(t, c, time.Second, clients, owner)
+			checkMediaHolds(t, c, 10*time.Second, clients, owner)
+			checkSessionCount(t, clients, 1)
+		})
+	}
+}

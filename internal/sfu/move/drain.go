@@ -74,8 +74,7 @@ func (d *drain) moveRooms() {
 		hasUndeliveredEvents = hasUndeliveredEvents || !r.Roster.GetOutbox().IsEmpty()
 		if r.Roster.IsEmpty() && r.Roster.GetOutbox().IsEmpty() {
 			r.ReleaseIfSettled()
-		} else if target := r.Standbys.GetMoveTarget(); d.plan.IsComplete() && r.move == nil && target != nil &&
-			!r.isMovePostponed(target) && !r.wouldStrandClient(target) && (!isFlushing || !r.Roster.GetOutbox().IsAdvancing()) {
+		} else if d.plan.IsComplete() && r.move == nil && r.chooseTarget(&move{}) != nil && (!isFlushing || !r.Roster.GetOutbox().IsAdvancing()) {
 			r.startMove()
 			r.Advance()
 		}

@@ -4,7 +4,7 @@
 // Invariants:
 //   - A room has at most one move, and its target is a standby that the committed header has named, and no pending
 //     appointment drops.
-//   - A node that can go on forwarding moves no room to a standby that a connected client does not know of.
+//   - A room goes to the standby at which the fewest clients lose their media, and only if more would lose it here.
 //   - A suspected fault of the node moves one room at first, and more only while the moved rooms recover.
 //   - Every change that no fault or drain forces has a hold time, a cooldown for its room and a budget for the node.
 //   - A move that has not completed within abortTimeout of its latest wait is aborted, and the room's joins proceed.
@@ -111,8 +111,8 @@ func (p *Planner) Advance() {
 // shedRoom starts to move one room of a starved node, whose pauses may be too short for a takeover.
 func (p *Planner) shedRoom() {
 	for _, r := range p.rooms.ListValues() {
-		link := r.Standbys.GetMoveTarget()
-		if r.move != nil || link == nil || r.Media.HasJustMoved() || r.wouldStrandClient(link) {
+		link := r.chooseTarget(&move{})
+		if r.move != nil || link == nil || r.Media.HasJustMoved() {
 			continue
 		}
 		// A standby that was unreliable earlier is still better than this node is now.

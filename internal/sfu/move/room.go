@@ -123,7 +123,7 @@ func (r *Room) Advance() {
 		r.abortMove()
 		return
 	}
-	link := r.Standbys.GetMoveTarget()
+	link := r.chooseCurrentTarget(age)
 	// An isolated node cannot complete an appointment.
 	if link == nil || (r.Standbys.IsAppointing() || r.Standbys.IsAwaitingFirst()) && !r.planner.Store.IsIsolated() {
 		return
@@ -138,8 +138,10 @@ func (r *Room) Advance() {
 	if link != r.move.target && age < protectionTimeout && !r.Media.IsReadyToMove(link) {
 		return
 	}
-	if r.move.target == nil && (r.wouldStrandClient(link) || r.isMovePostponed(link) || r.move.isOptional && r.isOptionalMovePostponed(link)) {
-		r.abortMove()
+	if link != r.move.target && !r.isTargetAllowed(link) {
+		if r.move.target == nil && r.chooseTarget(r.move) == nil {
+			r.abortMove()
+		}
 		return
 	}
 	r.move.target = link

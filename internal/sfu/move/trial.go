@@ -80,9 +80,13 @@ func (r *Room) StartTrial(trial wire.Trial) (hasStarted bool) {
 	if series.pendingCount > series.extraCount && (!trial.IsWidespread || series.pendingCount > trialIncrement) {
 		return false
 	}
-	series.pendingCount++
 	// The clients have had the wait for this turn to check their paths.
-	r.move = &move{startTime: max(r.trialWaitTime, now.Add(-protectionTimeout)), trial: &trial}
+	started := &move{startTime: max(r.trialWaitTime, now.Add(-protectionTimeout)), trial: &trial}
+	if r.chooseTarget(started) == nil {
+		return false
+	}
+	series.pendingCount++
+	r.move = started
 	r.Advance()
 	return true
 }

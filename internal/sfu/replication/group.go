@@ -149,19 +149,31 @@ func (g *Group) IsProtected(member *wire.MemberState) bool {
 	return slices.ContainsFunc(g.standbys, func(link *Link) bool { return link.IsLive() && link.CanReach(member) })
 }
 
-// GetMoveTarget returns the first standby that could take the room and keep it, or nil.
-func (g *Group) GetMoveTarget() (fallback *Link) {
-	for _, link := range g.standbys {
-		switch load := &link.Peer.Load; {
-		case !link.IsLive() || link.isBeingDropped() || load.IsDraining || link.Peer.IsDown(detector.SuspicionTimeout):
-		case g.peers.config.IsUnserved() && (!load.HasGateway || load.IsStoreIsolated):
-		case !load.IsStoreIsolated && !load.HasMediaFault && !link.isCutOffFromClients() && !link.isCutOffFromSections():
-			return link
-		case fallback == nil:
-			fallback = link
-		}
+// GetMoveTarget returns the first of ListMoveTargets, or nil.
+func (g *Group) GetMoveTarget() *Link {
+	if links := g.ListMoveTargets(); len(links) > 0 {
+		return links[0]
 	}
-	return fallback
+	return nil
+}
+
+// ListMoveTargets returns the standbys that could take the room and keep it, or else those that could take it, in rank order.
+func (g *Group) ListMoveTargets() []*Link {
+	links := slices.DeleteFunc(slices.Clone(g.standbys), func(link *Link) bool { return !link.canTakeRoom() })
+	if slices.ContainsFunc(links, (*Link).canKeepRoom) {
+		return slices.DeleteFunc(links, func(link *Link) bool { return !link.canKeepRoom() })
+	}
+	return links
+}
+
+func (l *Link) canTakeRoom() bool {
+	load := &l.Peer.Load
+	return l.IsLive() && !l.isBeingDropped() && !load.IsDraining && !l.Peer.IsDown(detector.SuspicionTimeout) &&
+		(!l.group.peers.config.IsUnserved() || load.HasGateway && !load.IsStoreIsolated)
+}
+
+func (l *Link) canKeepRoom() bool {
+	return !l.Peer.Load.IsStoreIsolated && !l.Peer.Load.HasMediaFault && !l.isCutOffFromClients() && !l.isCutOffFromSections()
 }
 
 // listStagedLinks returns the standbys that the staged header names.

@@ -107,11 +107,16 @@ func (g *Group) updateReadiness() {
 		return
 	}
 	first, last := g.standbys[0], g.getLastLink()
-	isOverdue := g.loop.Now().Sub(first.creationTime) > RetirementTimeout && first.CanReachAnyClient()
+	isOverdue := g.loop.Now().Sub(first.creationTime) > RetirementTimeout && first.CanReachAnyClient() && !last.hasClientUnknownTo(first)
 	if first == last || !last.IsLive() || isOverdue || last.isCoveredBy([]*Link{first}) {
 		first.isUnready = false
 		g.SendChanges()
 	}
+}
+
+// hasClientUnknownTo reports whether this standby reaches a client that has not learnt of other.
+func (l *Link) hasClientUnknownTo(other *Link) bool {
+	return l.group.hasMember(func(member *wire.MemberState) bool { return l.CanReach(member) && !other.IsKnownTo(member) })
 }
 
 // IsRemote reports whether the standby is in another region.

@@ -1,6 +1,7 @@
 package section
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
@@ -83,14 +84,32 @@ func (s *Section) IsCoveredBy(link *replication.Link) bool {
 	return !s.hasMember(func(m *Member) bool { return m.IsConnected() && !link.CanReach(m.state) })
 }
 
-// HasClientKnownTo reports whether some member is connected, and has answered an offer that lists the standby.
-func (s *Section) HasClientKnownTo(link *replication.Link) bool {
-	return s.hasMember(func(m *Member) bool { return m.IsConnected() && link.IsKnownTo(m.state) })
+// MoveLosses counts the clients that a move to one standby would harm.
+type MoveLosses struct {
+	// ConnectedCount clients have media here. StrandedCount of them have not learnt of the standby, and so could not follow.
+	ConnectedCount, StrandedCount int
+	// UnreachedCount sessions have no checked path to it, so their clients would rejoin.
+	UnreachedCount int
 }
 
-// HasClientUnknownTo reports whether some connected member has not learnt of the standby, and so could not follow a move to it.
-func (s *Section) HasClientUnknownTo(link *replication.Link) bool {
-	return s.hasMember(func(m *Member) bool { return m.IsConnected() && !link.IsKnownTo(m.state) })
+// IsLess compares StrandedCount, and then UnreachedCount.
+func (l MoveLosses) IsLess(other MoveLosses) bool {
+	return cmp.Or(cmp.Compare(l.StrandedCount, other.StrandedCount), cmp.Compare(l.UnreachedCount, other.UnreachedCount)) < 0
+}
+
+// CountMoveLosses returns the MoveLosses of link.
+func (s *Section) CountMoveLosses(link *replication.Link) (losses MoveLosses) {
+	for m := range s.members.IterateValues() {
+		if m.getSession() != nil && !link.CanReach(m.state) {
+			losses.UnreachedCount++
+		}
+		if m.IsConnected() {
+			if losses.ConnectedCount++; !link.IsKnownTo(m.state) {
+				losses.StrandedCount++
+			}
+		}
+	}
+	return losses
 }
 
 // HasDetachedClient reports whether some connected member has no signalling, and so could not learn of a new standby.
