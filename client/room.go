@@ -134,8 +134,8 @@ func (r *Room) SendUnreliableData(topic, text string, recipients ...protocol.Mem
 // so that it moves the call without waiting for a timeout.
 func (r *Room) HandleNetworkChange() { r.runner.Post(r.core.HandleNetworkChange) }
 
-// Leave waits until the data messages are acknowledged, removes the member, and returns when that is committed.
-// If ctx ends first it sends the leave at once and closes the Room. After any other end of the Room it returns an error.
+// Leave waits until the data messages and commands are acknowledged, removes the member, and returns when that is committed.
+// If ctx ends first it sends those commands and the leave at once, and closes the Room. After any other end of the Room it returns an error.
 func (r *Room) Leave(ctx context.Context) (err error) {
 	defer func() {
 		if r.dataErr != nil {

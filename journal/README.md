@@ -34,6 +34,7 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [One admission check](admission.md)
 - [A mute-all is one stored version](room-mutes.md)
 - [A command has one outcome](command-outcomes.md)
+- [The order of a client's last requests](last-requests.md)
 - [An echo follows the commit of the text](echo-after-text.md)
 - [One rule for `reset` and `dataGap`](room-history.md)
 - [The key for data messages](message-encryption.md)

@@ -83,30 +83,6 @@ func (c *Connection) handleJoin(join *protocol.Join) *protocol.Error {
 	return nil
 }
 
-// handleCancellation ends an earlier connection's join. Unlike a further attempt of that, it cannot replace a later member of the identity.
-func (c *Connection) handleCancellation(leave *protocol.Leave) *protocol.Error {
-	g := c.gateway
-	now := g.loop.GetWallTime().ToStandard()
-	claims, period, err := g.config.Keyring.ParseAccessToken(leave.Token, now)
-	if err == nil {
-		err = cmp.Or(period.CheckExpiry(now.Add(-roster.Retention)), validateJoin(&protocol.Join{RequestID: leave.RequestID}))
-	}
-	if err != nil {
-		err.IsFatal = true
-		return err
-	}
-	c.state.Room = claims.Room
-	route := g.openRoute(claims.Room)
-	route.sizeHint = max(route.sizeHint, claims.SizeHint)
-	g.callOwner(wire.AdminRequest{Action: wire.AdminCancelJoin, Room: claims.Room, Identity: claims.Identity, RequestID: leave.RequestID}, func(reply wire.AdminReply) {
-		if !c.isClosed {
-			c.refuse(cmp.Or(reply.Error, wire.NewCancelledError()))
-			c.closeSocket()
-		}
-	})
-	return nil
-}
-
 func newRecord(join *protocol.Join, claims protocol.AccessClaims, period protocol.TokenPeriod) roster.Record {
 	record := roster.Record{
 		Member:    protocol.Member{Identity: claims.Identity, Name: cmp.Or(claims.Name, join.Name), IsWaiting: claims.MustWait},

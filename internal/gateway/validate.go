@@ -34,6 +34,8 @@ func parseMessage(text []byte) (protocol.ClientMessage, *protocol.Error) {
 		return message, message.Ping.Playback.Validate()
 	case message.Data != nil:
 		return message, validateData(message.Data)
+	case message.Leave != nil:
+		return message, validateLeave(message.Leave)
 	case message.Reaction != nil:
 		return message, message.Reaction.Validate()
 	}
@@ -62,6 +64,13 @@ func validateJoin(join *protocol.Join) *protocol.Error {
 	return cmp.Or(
 		checkSize("join.requestId", len(join.RequestID), protocol.MaxNameBytes, "bytes"),
 		checkSize("join.name", len(join.Name), protocol.MaxNameBytes, "bytes"))
+}
+
+func validateLeave(leave *protocol.Leave) *protocol.Error {
+	if len(leave.Commands) > 0 && leave.ResumeToken == "" {
+		return newBadRequest("leave.commands needs leave.resumeToken")
+	}
+	return checkSize("leave.commands", len(leave.Commands), protocol.MaxPendingCommands, "commands")
 }
 
 func validateData(data *protocol.Data) *protocol.Error {

@@ -69,10 +69,6 @@ func (c *Client) takeUnsentCommand() *protocol.ClientMessage {
 	return nil
 }
 
-func (r *requests) hasPendingEnd() bool {
-	return slices.ContainsFunc(r.pendingCommands, func(p *pendingCommand) bool { return p.command.Action == protocol.ActionEnd })
-}
-
 func (r *requests) findCommand(sequence uint32) (index int) {
 	return slices.IndexFunc(r.pendingCommands, func(p *pendingCommand) bool { return p.command.Sequence == sequence })
 }

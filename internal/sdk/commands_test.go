@@ -152,3 +152,45 @@ func TestLeaveWaitsForTheResultOfAnEnd(t *testing.T) {
 	f.receive(protocol.ServerMessage{CommandResult: &protocol.CommandResult{Sequence: 1, Error: &protocol.Error{Code: protocol.ErrorForbidden}}})
 	expectEqual(t, "a leave after the refusal", true, hasSentLeave())
 }
+
+func listSentLeaves(f *fixture) []protocol.Leave {
+	return getSent(f, func(message *protocol.ClientMessage) *protocol.Leave { return message.Leave })
+}
+
+func TestEndSucceedsWhileALeaveWaits(t *testing.T) {
+	for _, isError := range []bool{false, true} {
+		f := newJoinedFixture(t)
+		endErr := errors.New("no result")
+		f.client.SendCommand(protocol.Command{Action: protocol.ActionEnd, RevokesTokens: true}, func(_ protocol.CommandResult, err error) { endErr = err })
+		f.client.Leave()
+		_, version := f.client.GetRoster()
+		message := protocol.ServerMessage{Roster: &protocol.RosterChanges{Changes: []protocol.RosterChange{{
+			Version: version + 1, Kind: protocol.ChangeLeave, Member: protocol.Member{ID: ownID}, Reason: protocol.LeaveRoomEnded, CommandSequence: 1,
+		}}}}
+		if isError {
+			message = protocol.ServerMessage{Error: &protocol.Error{Code: protocol.ErrorLeft, LeaveReason: protocol.LeaveRoomEnded, CommandSequence: 1}}
+		}
+		f.receive(message)
+		expectEqual(t, "error of the end", nil, endErr)
+	}
+}
+
+func TestLeaveWaitsForTheResultOfEveryCommand(t *testing.T) {
+	f := newJoinedFixture(t)
+	f.client.SendCommand(removeCommand, func(protocol.CommandResult, error) {})
+	f.client.Leave()
+	expectEqual(t, "leaves before the result", 0, len(listSentLeaves(f)))
+	f.receive(protocol.ServerMessage{CommandResult: &protocol.CommandResult{Sequence: 1}})
+	expectEqual(t, "leaves after it", 1, len(listSentLeaves(f)))
+}
+
+func TestAbandonCarriesAnEndThatWaitsForAnEcho(t *testing.T) {
+	f := newJoinedFixture(t)
+	f.sendTexts("a")
+	f.client.SendCommand(protocol.Command{Action: protocol.ActionEnd}, func(protocol.CommandResult, error) {})
+	f.client.Abandon()
+	leave := listSentLeaves(f)[0]
+	expectEqual(t, "resume token", f.client.GetResumeToken(), leave.ResumeToken)
+	expectEqual(t, "command count", 1, len(leave.Commands))
+	expectEqual(t, "command", protocol.Command{Sequence: 1, Action: protocol.ActionEnd}, leave.Commands[0])
+}

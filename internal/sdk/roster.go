@@ -100,18 +100,23 @@ func (c *Client) handleRosterChanges(message *protocol.RosterChanges) {
 }
 
 func (c *Client) handleMemberLeft(change protocol.RosterChange) {
-	switch {
-	case change.Member.ID != c.memberID:
-	case c.requests.isLeaving:
-		c.acknowledgeLeave(change.Version)
-		c.handleAck(protocol.Ack{HasLeft: true, RosterVersion: change.Version})
-	default:
-		c.acknowledgeLeave(change.Version)
-		c.closeWithError(&protocol.Error{
+	if change.Member.ID == c.memberID {
+		c.handleOwnLeave(&protocol.Error{
 			Code: protocol.ErrorLeft, Message: "the member left the roster with reason " + string(change.Reason),
 			IsFatal: true, LeaveReason: change.Reason, RosterVersion: change.Version, CommandSequence: change.CommandSequence,
 		})
 	}
+}
+
+// handleOwnLeave closes the client. cause decides the outcome of its commands, and is no error after Leave.
+func (c *Client) handleOwnLeave(cause *protocol.Error) {
+	c.acknowledgeLeave(cause.RosterVersion)
+	if !c.requests.isLeaving {
+		c.closeWithError(cause)
+		return
+	}
+	c.finishCommands(cause)
+	c.handleAck(protocol.Ack{HasLeft: true, RosterVersion: cause.RosterVersion})
 }
 
 func (c *Client) requestMissingChanges(knownVersion uint64) {

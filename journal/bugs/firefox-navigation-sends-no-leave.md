@@ -1,4 +1,4 @@
-# A Firefox member stays in the roster after a reload or navigation (open)
+# A Firefox member stays in the roster after a reload or navigation
 
 **Found by** a developer (a model) who tried the meeting page in real browsers. The member stays until its timeout or its next join. Closing the tab works.
 
@@ -13,6 +13,8 @@ But a service worker cannot be inline, and `test/browser/upgrade.test.js` requir
 **Third attempt, failed.** A shared worker can be inline, but Firefox 153 does not keep it alive. A connection that it opened at `pagehide` delivered 6 of 12 messages, and none at a reload.
 One that was already open delivered 12 of 12, so signalling through such a worker might work. That was not built.
 
-**Rejected, without a trial.** A gateway that treats the WebSocket's close as a leave could not tell a cancelled navigation either. An HTTP beacon at `pagehide` could, but needs a new authenticated endpoint.
+**Rejected, without a trial.** A gateway that treats the WebSocket's close as a leave could not tell a cancelled navigation either.
 
-**Test.** `test/browser/firefox-navigation.test.js`: an expected failure for the leave, and a test of the cancelled navigation that failed with the attempt.
+**Fix.** At `pagehide` Firefox's socket is no longer open, which the page can see. The SDK then sends the leave as an HTTP beacon with its resume token; see [last-requests.md](../last-requests.md).
+
+**Test.** `test/browser/firefox-navigation.test.js`, whose cancelled navigation failed with the first attempt.

@@ -8,6 +8,6 @@
 
 **Fix.** Both SDKs hold a leave while an end has no result. Sending the end at once would have lost the messages again.
 
-**Limit.** A page that unloads, a browser's leave after 3 s without progress, and Go's `Abandon` cannot wait, so the end's outcome stays unknown there.
+**Later.** A page that unloads, a browser's leave after 3 s without progress, and Go's `Abandon` cannot wait. They lost the end until their leave [carried it](../last-requests.md).
 
 **Tests.** `TestLeaveWaitsForTheResultOfAnEnd`, and `test/web/membership.test.js`.

@@ -27,7 +27,7 @@ test('the meeting page in Firefox', async (context) => {
   const observer = await call.addClient(firefox, 'ada', { sources: [] });
   const { page } = await call.addClient(firefox, 'bob', { sources: [] });
 
-  await context.test('leaves at a navigation', { todo: 'Firefox closes the WebSocket before pagehide' }, async () => {
+  await context.test('leaves at a navigation', async () => {
     await observer.page.evaluate(() => {
       Reflect.get(globalThis, 'room').on(
         'participantDisconnected',

@@ -84,6 +84,57 @@ test('a leave waits for the result of an end', async (context) => {
   await assert.rejects(result, { code: 'forbidden' });
 });
 
+test('a leave waits for the result of every command', (context) => {
+  const { membership, sockets } = startJoin(context);
+  sockets[0].receive(JOINED);
+  void membership.commands.sendCommand({ action: 'remove', identity: 'bob' });
+  membership.requestLeave();
+  assert.ok(sockets[0].sent.at(-1)?.command);
+  sockets[0].receive({ commandResult: { sequence: 1, enforced: true } });
+  assert.deepEqual(sockets[0].sent.at(-1), { leave: {} });
+});
+
+/**
+ * Returns the list to which each later beacon is added.
+ * @param {TestContext} context
+ */
+function recordBeacons(context) {
+  /** @type {{url: string, leave: Record<string, any>}[]} */
+  const beacons = [];
+  const descriptor = Object.getOwnPropertyDescriptor(globalThis, 'navigator') ?? { value: undefined };
+  const sendBeacon = (/** @type {string} */ url, /** @type {string} */ text) =>
+    beacons.push({ url, ...JSON.parse(text) });
+  Object.defineProperty(globalThis, 'navigator', { value: { sendBeacon }, configurable: true });
+  context.after(() => Object.defineProperty(globalThis, 'navigator', descriptor));
+  return beacons;
+}
+
+for (const isOpen of [true, false]) {
+  test(`the leave of a page that unloads carries a held end ${isOpen ? 'on' : 'without'} its connection`, (context) => {
+    const beacons = recordBeacons(context);
+    const { membership, sockets } = startJoin(context);
+    sockets[0].receive({ joined: { ...JOINED.joined, rights: { data: true } } });
+    void membership.data.sendData({ text: 'farewell' });
+    void membership.commands.sendCommand({ action: 'end' });
+    if (!isOpen) Reflect.set(sockets[0], 'readyState', 3);
+    membership.requestLeave();
+    membership.setUnloading(true);
+    const leave = { resumeToken: 'resume', commands: [{ sequence: 1, action: 'end' }] };
+    assert.deepEqual(beacons, isOpen ? [] : [{ url: 'http://127.0.0.1/v1/signal', leave }]);
+    assert.deepEqual(sockets[0].sent.at(-1)?.leave, isOpen ? leave : undefined);
+  });
+}
+
+test('a page that unloads before its first connection opens cancels the early join', (context) => {
+  const beacons = recordBeacons(context);
+  const { membership, sockets } = startJoin(context);
+  Reflect.set(sockets[0], 'readyState', 0);
+  membership.setUnloading(true);
+  membership.requestLeave();
+  const { token, requestId } = sockets[0].sent[0].join;
+  assert.deepEqual(beacons, [{ url: 'http://127.0.0.1/v1/signal', leave: { token, requestId } }]);
+});
+
 for (const { isMember, error, expectedEvents } of [
   { isMember: false, error: { code: 'bad-request' }, expectedEvents: ['end bad-request'] },
   { isMember: true, error: { code: 'bad-request' }, expectedEvents: [] },

@@ -88,7 +88,7 @@ export function getIdentity(participant) {
 export class CommandSender {
   #send;
   #waitForEchoes;
-  #handleEndResult;
+  #handleLastResult;
   #sequence = 0;
   #isConfirmed = false;
   /** @type {number | undefined} */
@@ -99,10 +99,10 @@ export class CommandSender {
   /**
    * @param {SendMessage} send
    * @param {() => Promise<unknown> | undefined} [waitForEchoes]
-   * @param {() => void} [handleEndResult] Follows the result or timeout of an end, unless `close` causes that.
+   * @param {() => void} [handleLastResult] Follows the result or timeout that leaves no command pending, unless `close` causes that.
    */
-  constructor(send, waitForEchoes, handleEndResult) {
-    this.#handleEndResult = handleEndResult;
+  constructor(send, waitForEchoes, handleLastResult) {
+    this.#handleLastResult = handleLastResult;
     this.#send = send;
     this.#waitForEchoes = waitForEchoes;
   }
@@ -127,7 +127,7 @@ export class CommandSender {
         if (result instanceof SteadycallError) reject(result);
         else resolve(result);
         this.#sendDueCommands();
-        if (command.action === 'end') this.#handleEndResult?.();
+        if (this.#pending.size === 0) this.#handleLastResult?.();
       };
       const echoes = command.action === 'end' ? this.#waitForEchoes?.() : undefined;
       const entry = { command, isSent: false, awaitsEchoes: Boolean(echoes), sendCount: 0, handleResult };
@@ -151,8 +151,9 @@ export class CommandSender {
     echoes.then(release);
   }
 
-  get hasPendingEnd() {
-    return [...this.#pending.values()].some(({ command }) => command.action === 'end');
+  /** Those without a result, in order. */
+  get pendingCommands() {
+    return [...this.#pending.values()].map(({ command }) => command);
   }
 
   /** @param {boolean} isConfirmed Whether the Joined is not provisional. */
@@ -199,7 +200,7 @@ export class CommandSender {
   /** @param {DisconnectReason} [reason] Any end of the room does what a plain end asks for, but may revoke nothing. */
   close(reason) {
     this.#isConfirmed = false;
-    this.#handleEndResult = undefined;
+    this.#handleLastResult = undefined;
     const error = new SteadycallError('disconnected', 'the room disconnected before the command had a result');
     for (const { command, handleResult } of this.#pending.values()) {
       const hasEnded = command.action === 'end' && reason === 'room-ended';

@@ -45,6 +45,7 @@ export class Membership {
   );
   #roster = new RosterSequencer(this.send, (change) => this.#handleRosterChange(change));
   #handler;
+  #cancellation;
   #resumeToken = '';
   #isProvisional = false;
   #isStoreDown = false;
@@ -71,12 +72,13 @@ export class Membership {
     this.#handler = handler;
     this.#announcer = new PublishingAnnouncer(this.send, handler.getPublishing());
     const requestId = crypto.getRandomValues(new Uint32Array(4)).join('-');
+    this.#cancellation = { token: request.token, requestId };
     this.signalling = new Signalling(shuffleLaterUrls(gatewayUrls), {
       createFirstMessage: (attempt) => {
         this.mayHaveJoined = true;
         if (this.#resumeToken) return this.#createResume(attempt);
         // A further Join could replace the member of a later connect().
-        if (this.#isLeaving) return { leave: { token: request.token, requestId } };
+        if (this.#isLeaving) return { leave: this.#cancellation };
         return {
           join: { ...request, requestId, attempt, publishing: handler.getPublishing(), ...CAPABILITIES },
         };
@@ -117,22 +119,27 @@ export class Membership {
 
   /**
    * A join in flight is completed first, so that it cannot leave an entry behind. So are the data
-   * messages, since the leave could reach a new owner ahead of their repeats, and an end, which it could overtake.
+   * messages, since the leave could reach a new owner ahead of their repeats, and the commands, which it could overtake.
    */
   requestLeave() {
     this.#isLeaving = true;
-    if (this.#isUnloading) this.signalling.cancelJoin();
-    if (!this.#mustHoldLeave() || this.#isUnloading) this.send({ leave: {} });
+    if (this.#isUnloading) this.#sendLastLeave();
+    else if (this.data.pendingCount === 0 && this.commands.pendingCommands.length === 0) this.send({ leave: {} });
   }
 
-  #mustHoldLeave() {
-    return this.data.pendingCount > 0 || this.commands.hasPendingEnd;
-  }
-
-  /** @param {boolean} isUnloading Whether the client is about to stop, so that a leave cannot wait for echoes. */
+  /** @param {boolean} isUnloading Whether the client is about to stop, so that a leave cannot wait. */
   setUnloading(isUnloading) {
     this.#isUnloading = isUnloading;
-    if (this.#isLeaving && (this.#mustHoldLeave() || !this.memberId)) this.requestLeave();
+    if (this.#isLeaving && isUnloading && this.mayHaveJoined) this.#sendLastLeave();
+  }
+
+  /** Sends a leave that needs no answer and no connection. The server first runs the commands that it carries. */
+  #sendLastLeave() {
+    this.signalling.cancelJoin();
+    const { pendingCommands: commands } = this.commands;
+    this.signalling.sendLastLeave(
+      this.#resumeToken ? { resumeToken: this.#resumeToken, commands } : this.#cancellation,
+    );
   }
 
   close() {

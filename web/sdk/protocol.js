@@ -160,7 +160,7 @@ export const BEACON_STREAM_ID = 'beacon';
  * @property {{kind: string}} [reaction]
  * @property {{rosterVersion: number, acceptsRange?: boolean}} [sync]
  * @property {{rosterVersion: number, confirmed?: boolean, left?: boolean}} [applied]
- * @property {{token?: string, requestId?: string}} [leave]
+ * @property {{token?: string, requestId?: string, resumeToken?: string, commands?: Command[]}} [leave]
  * @property {{ mediaSilent?: boolean, playback?: Playback }} [ping]
  */
 

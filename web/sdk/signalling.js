@@ -120,6 +120,9 @@ export function isFromLiveOwner({ error, heartbeat }) {
 /** Keeps the member joined through any of the gateways, and reconnects with back-off. */
 export class Signalling {
   #urls;
+  #firstUrl;
+  /** That of the latest Joined. */
+  #latestUrl;
   #handler;
   /**
    * In the order of the attempts. The owner prefers the latest attempt that reaches it.
@@ -175,6 +178,7 @@ export class Signalling {
   constructor(gatewayUrls, handler) {
     if (gatewayUrls.length === 0) throw new SteadycallError('bad-request', 'the list of gateway URLs is empty');
     this.#urls = gatewayUrls.map(getSignallingUrl);
+    this.#firstUrl = this.#latestUrl = this.#urls[0];
     this.#handler = handler;
   }
 
@@ -374,6 +378,18 @@ export class Signalling {
   }
 
   /**
+   * Sends a leave with a token, for a client that stops at once. An HTTP request could overtake the data messages of an
+   * open connection, so it serves only without one, as after Firefox has closed it for a navigation.
+   * @param {NonNullable<ClientMessage['leave']>} leave
+   */
+  sendLastLeave(leave) {
+    if (this.isJoined && this.#joinedConnection?.socket.readyState === WebSocket.OPEN) return this.send({ leave });
+    // The page's policy may permit only the first gateway, which may have failed.
+    for (const url of new Set([this.#firstUrl, this.#latestUrl]))
+      globalThis.navigator?.sendBeacon?.(url.replace('ws', 'http'), JSON.stringify({ leave }));
+  }
+
+  /**
    * Between two attempts, opens one more connection to cancel the Join of an earlier one. It outlives `close`.
    * @returns {void}
    */
@@ -483,6 +499,7 @@ export class Signalling {
       this.#attachDurationMs = performance.now() - connection.dialTime;
       this.#closeConnections(this.#connections.slice(0, this.#connections.indexOf(connection)));
       this.#joinedConnection = connection;
+      this.#latestUrl = connection.url;
       this.#joined = joined;
       this.#isMember = true;
       this.#dialCount = this.#failureCount = 0;

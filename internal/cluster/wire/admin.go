@@ -41,6 +41,8 @@ const (
 	AdminSearchCalls
 	// AdminListRecordingRequests asks a node for its rooms that need a recorder.
 	AdminListRecordingRequests
+	// AdminLeave runs LastCommands, and removes the member with MemberID and RequestID. It is answered with an Error.
+	AdminLeave
 )
 
 // AdminRequest is an operator's request. Each action is idempotent.
@@ -77,6 +79,10 @@ type AdminRequest struct {
 	DataIndex uint64
 	// HasIdempotencyKey means that an earlier copy can precede RosterVersion and DataIndex.
 	HasIdempotencyKey bool
+	// MemberID and TokenAttempt are from the resume token of AdminLeave. The owner dates its LastCommands in the roster.
+	MemberID     protocol.MemberID
+	TokenAttempt uint32
+	LastCommands []AdminRequest
 }
 
 // GetRestrictedIdentity returns the identity from which the request takes something, or "" if that is everyone.

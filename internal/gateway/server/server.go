@@ -71,6 +71,7 @@ func Run(ctx context.Context, process *role.Process) error {
 			return core.AcceptAt(socket, openTime)
 		},
 	})
+	routes.Handle("POST "+protocol.SignallingPath, leaveHandler{post: peer.Runner.Post, handleLeave: core.HandleLeaveRequest})
 	monitoring.AddProbes(routes, getStatus)
 	pacing := &tcp.Pacing{MaxOpenCount: maxOpenCount, Post: peer.Runner.Post, HandleRefusal: func() { hasRefused.Store(true) }}
 	public, err := process.ServeHTTP("gateway.listen", settings.Listen, process.PublicTLS, pacing, routes)

@@ -26,6 +26,8 @@ func (r *Room) HandleAdminRequest(request *wire.AdminRequest, reply func(wire.Ad
 		// Only the loaded data log has the messages that precede a leave.
 		case request.Action == wire.AdminRunCommand, request.Action == wire.AdminEndRoom, request.Action == wire.AdminRemove:
 			r.runAfterDataLoad(func() { r.runCommand(*request, reply) })
+		case request.Action == wire.AdminLeave:
+			r.handleLeaveRequest(request, reply)
 		case request.Action == wire.AdminSendData:
 			r.runAfterDataLoad(func() { r.sendServerData(request, reply) })
 		case request.Command != roster.CommandID{}:

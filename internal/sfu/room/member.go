@@ -219,9 +219,7 @@ func (m *Member) handleRequest(message *protocol.ClientMessage) {
 	case message.Update != nil:
 		m.handleUpdate(*message.Update)
 	case message.Leave != nil:
-		m.markLeaving()
-		m.media.End()
-		m.runAfterOwnData(func() { r.runAfterLoad(m.stageRequestedLeave) })
+		m.startLeave(m.stageRequestedLeave)
 	case message.Sync != nil:
 		m.handleSync(message.Sync)
 	case message.Data != nil:
