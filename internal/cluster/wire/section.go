@@ -2,6 +2,7 @@ package wire
 
 import (
 	"net/netip"
+	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/media/relay"
@@ -93,12 +94,21 @@ type SectionAnswer struct {
 	Enforcement Enforcement
 }
 
-// RelayProbe asks a node to send one datagram with Route to Address. It accompanies a Heartbeat or its reply.
+// RelayProbe asks a node to send one datagram with Route to Address. It accompanies a Heartbeat, its reply or a RelayTest.
 type RelayProbe struct {
 	Address netip.AddrPort
 	Route   relay.Route
-	// HasDatagram means that the sender has lately received one from the recipient.
-	HasDatagram bool
+	// DatagramAge is the time since the sender has last received one from the recipient.
+	DatagramAge time.Duration
+}
+
+// RelayTest tests paths on demand. It has either a Probe or Destinations.
+type RelayTest struct {
+	IsReply bool
+	// Probe tests the path between the sender and the recipient.
+	Probe *RelayProbe
+	// Destinations are the cluster addresses to which the recipient tests its paths. A reply lists those that work.
+	Destinations []string
 }
 
 // MaySend reports whether the member has turned a source on, whether or not it is connected.

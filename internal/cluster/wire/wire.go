@@ -76,6 +76,7 @@ type Envelope struct {
 	// EndedCalls go from a further section to the holders of its room.
 	EndedCalls []*calls.Call
 	RelayProbe *RelayProbe
+	RelayTest  *RelayTest
 
 	AdminRequest *AdminRequest
 	AdminReply   *AdminReply

@@ -19,6 +19,9 @@ import (
 // reportTimeout without a section's report counts as a fault of the relay, since a takeover is shorter.
 const reportTimeout = 3 * time.Second
 
+// After pathTestDelay without one, the control plane tests the path to that section.
+const pathTestDelay = time.Second
+
 // A section whose reports stop while it has a speaker holds the audio watermark at once, whatever else is audible. One
 // that was silent does so after silentSectionTimeout, so that its takeover by another region makes nobody else rejoin.
 const silentSectionTimeout = 2 * time.Second
@@ -41,6 +44,8 @@ type sectionSet struct {
 	bridge       *relay.Bridge
 	others       []otherSection
 	videoSenders map[protocol.MemberID]beacon.Sender
+	// overdueIndexes is the latest argument of RoomConfig.HandleOverdueSections.
+	overdueIndexes []int
 	// heardTime is the highest roomEvidence.microphonesTime.
 	heardTime eventloop.Time
 
@@ -158,16 +163,29 @@ func (s *sectionSet) isAwaitingSubscribers(now eventloop.Time) bool {
 	return s.isSpanning && s.isInherited && now.Sub(s.room.openTime) < relay.ReplayPeriod
 }
 
+func (s *sectionSet) checkReports(now eventloop.Time) {
+	var overdueIndexes []int
+	for index := range s.others {
+		age := now.Sub(s.others[index].reportTime)
+		if age > pathTestDelay {
+			overdueIndexes = append(overdueIndexes, s.others[index].Index)
+		}
+		if age > reportTimeout {
+			s.room.engine.Counters.OverdueSectionReports++
+		}
+	}
+	if handle := s.room.config.HandleOverdueSections; handle != nil && !slices.Equal(overdueIndexes, s.overdueIndexes) {
+		s.overdueIndexes = overdueIndexes
+		handle(overdueIndexes)
+	}
+}
+
 // sendReport tells the other sections this one's evidence, if this partition has the bridge.
 func (s *sectionSet) sendReport(now eventloop.Time) {
 	if s.bridge == nil {
 		return
 	}
-	for index := range s.others {
-		if now.Sub(s.others[index].reportTime) > reportTimeout {
-			s.room.engine.Counters.OverdueSectionReports++
-		}
-	}
+	s.checkReports(now)
 	e, report := &s.room.evidence, relay.Report{Dominant: s.room.egress.Dominant, HasRecorder: s.room.activity.hasSectionRecorder(now)}
 	if e.refreshCache(now); e.proof.Ownership != nil {
 		report.Term = e.term

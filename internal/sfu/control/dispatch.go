@@ -106,6 +106,8 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 		n.payloads.HandleMessage(address, envelope.Payloads)
 	case envelope.SectionFeed != nil, envelope.SectionStatus != nil:
 		n.handleSectionMessage(envelope)
+	case envelope.RelayTest != nil:
+		n.spread.Prober.HandleTest(address, envelope.RelayTest)
 	case envelope.AdminRequest != nil:
 		n.handleAdminRequest(address, envelope.AdminRequest)
 	}
@@ -164,6 +166,10 @@ func (n *Node) HandleEvent(event mediaplane.Event) {
 		}
 	case mediaplane.StrayAudio:
 		n.relayStrayAudio(event)
+	case mediaplane.SectionsOverdue:
+		if room := n.getRoom(event.Room.Name, event.Room.Epoch); room != nil {
+			room.sections.HandleOverdueSections(event.Indexes)
+		}
 	case mediaplane.RelayProbeReceived:
 		n.spread.Prober.HandleDatagram(event)
 	case mediaplane.PathMeasured:

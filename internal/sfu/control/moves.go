@@ -26,6 +26,7 @@ func (r *ownedRoom) newMover() *move.Room {
 	return r.node.moves.AddRoom(move.RoomConfig{
 		Name: r.key.Name, Roster: r.roster, Media: r.media, Standbys: r.standbys,
 		ReleaseIfSettled: r.releaseIfSettled, Yield: func() { r.yieldOwnership(roster.Grant{}) },
+		TestDestination: r.sections.TestDestination,
 		GetState: func() move.RoomState {
 			return move.RoomState{
 				ParticipantCount: r.participantCount, ReservedCount: r.reservedCount, TakeoverTime: r.takeover.Time,

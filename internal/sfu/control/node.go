@@ -210,6 +210,7 @@ func (n *Node) runMaintenance() {
 	for _, room := range n.rooms.ListValues() {
 		room.standbys.CheckStandbys()
 		room.roster.AdvanceEnforcement()
+		room.repairPaths()
 		room.mover.Advance()
 		room.media.CheckSupersession()
 		room.media.ReclaimClients()

@@ -95,6 +95,9 @@ func (r replicatedRoom) GetMember(id protocol.MemberID) *wire.MemberState {
 func (r replicatedRoom) IterateMembers() iter.Seq[*wire.MemberState] { return r.roster.IterateStates() }
 
 func (r replicatedRoom) LacksRelay(address string) bool {
+	if target := r.sections.GetRepairTarget(); target != "" {
+		return address != target
+	}
 	return r.node.spread.Prober.IsUnreachable(address) && (r.hub == nil || r.hub.IsNeeded())
 }
 

@@ -18,8 +18,8 @@ func (n *Node) startSpread() {
 		Region: n.self.Region, RelayAddress: n.config.RelayAddress, Store: n.store, Peers: n.peers, GetLimits: n.getSectionLimits,
 		GetRoundTrip: n.monitor.GetRoundTrip,
 		Prober: spread.NewProber(spread.ProberConfig{
-			Loop: n.loop, Logger: n.logger, Workers: n.config.Workers,
-			RelayAddress: n.config.RelayAddress, Incarnation: n.self.Incarnation,
+			Loop: n.loop, Logger: n.logger, Workers: n.config.Workers, Send: n.sendOrLoopBack,
+			Address: n.self.Address, RelayAddress: n.config.RelayAddress, Incarnation: n.self.Incarnation,
 		}),
 	}}
 }
@@ -37,6 +37,8 @@ func (n *Node) sendOrLoopBack(address string, envelope *wire.Envelope) {
 		n.send(address, envelope)
 	case envelope.Locate != nil:
 		n.lookups.HandleLocate("", envelope.Locate)
+	case envelope.RelayTest != nil:
+		n.loop.RunAfter(0, func() { n.spread.Prober.HandleTest(address, envelope.RelayTest) })
 	default:
 		n.loop.RunAfter(0, func() { n.handleSectionMessage(envelope) })
 	}
@@ -81,6 +83,13 @@ func (r *ownedRoom) startCoordinator() {
 	} else {
 		r.hub = r.node.spread.NewHub(term)
 		r.sections = r.hub
+	}
+}
+
+// repairPaths moves the section if its move target reaches other sections that this node does not.
+func (r *ownedRoom) repairPaths() {
+	if target := r.sections.GetRepairTarget(); target != "" && r.mover.MoveForBrokenPath(target) {
+		r.logger.Warn("section moves, because only its standby reaches another section", "standby", target)
 	}
 }
 

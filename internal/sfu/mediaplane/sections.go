@@ -16,6 +16,12 @@ type SetSections struct {
 // ListenForRelayProbes makes a worker emit RelayProbeReceived for each datagram with Route.
 type ListenForRelayProbes struct{ Route relay.Route }
 
+// SectionsOverdue reports each change of the set of other sections from which the relay has delivered nothing for a second.
+type SectionsOverdue struct {
+	Room    RoomKey
+	Indexes []int
+}
+
 // SendRelayProbe sends one datagram to another node, which listens for Route.
 type SendRelayProbe struct {
 	Address            netip.AddrPort
@@ -27,5 +33,6 @@ type RelayProbeReceived struct{ SourceRoute relay.Route }
 
 func (SetSections) isCommand()          {}
 func (ListenForRelayProbes) isCommand() {}
+func (SectionsOverdue) isEvent()        {}
 func (SendRelayProbe) isCommand()       {}
 func (RelayProbeReceived) isEvent()     {}

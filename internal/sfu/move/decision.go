@@ -26,6 +26,8 @@ const (
 	reasonMembersRegion
 	// reasonExcess means that the node's rooms have outgrown the guess that placed them.
 	reasonExcess
+	// reasonBrokenPath means that a standby reaches a section of the room that this node does not.
+	reasonBrokenPath
 	reasonCutOffStandby
 	reasonStandbyRegion
 	reasonStandbyDefect
@@ -51,6 +53,8 @@ type changeRule struct {
 	relievesNode bool
 	// addsProtection means that the room lacks a standby that it should have, so that a slow store does not delay it.
 	addsProtection bool
+	// isRepair means that the room lacks media until the change, which then waits for no other work of the node.
+	isRepair bool
 }
 
 var changeRules = [reasonCount]changeRule{
@@ -59,6 +63,7 @@ var changeRules = [reasonCount]changeRule{
 	reasonOverload:       {holdTime: 5 * time.Second, cooldown: detector.MoveCooldown, relievesNode: true},
 	reasonMembersRegion:  {holdTime: 2 * time.Second, cooldown: 10 * time.Second},
 	reasonExcess:         {holdTime: 5 * time.Second, cooldown: maxCooldown},
+	reasonBrokenPath:     {holdTime: 500 * time.Millisecond, cooldown: 2 * time.Second, relievesNode: true, isRepair: true},
 	reasonCutOffStandby:  {holdTime: time.Second, cooldown: 10 * time.Second, addsProtection: true},
 	reasonStandbyRegion:  {holdTime: time.Second, cooldown: 5 * time.Second, addsProtection: true},
 	reasonStandbyDefect:  {holdTime: 2 * time.Second, cooldown: maxCooldown},
@@ -134,12 +139,12 @@ func (r *Room) requestChange(cause reason, start func() bool) (hasStarted bool) 
 		return false
 	}
 	// A detached client would lose a standby that it knows, and not learn of the new one.
-	if !rule.addsProtection && r.Media.HasDetachedClient() || !start() {
+	if !rule.addsProtection && !rule.isRepair && r.Media.HasDetachedClient() || !start() {
 		return false
 	}
 	*history, *period = changeHistory{history.getCount(now) + 1, now}, requestPeriod{}
 	rate := max(budgetShare*float64(p.GetOccupancy().ParticipantCount), minBudgetRate)
-	if cause == reasonOverload {
+	if cause == reasonOverload || rule.isRepair {
 		rate *= overloadRateFactor
 	}
 	cost := time.Duration(float64(max(1, r.GetState().ParticipantCount)) / rate * float64(time.Second))
@@ -157,7 +162,7 @@ func (p *Planner) canAfford(cause reason) bool {
 	switch {
 	case dueTime > p.Loop.Now() || p.Store.IsFailing():
 		return false
-	case cause == reasonRefusal:
+	case cause == reasonRefusal || changeRules[cause].isRepair:
 		return true
 	default:
 		return !p.HasRecentTakeover() && (changeRules[cause].relievesNode || !p.isBusy)

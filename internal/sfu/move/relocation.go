@@ -102,7 +102,7 @@ func (r *Room) advanceRelocation() {
 		return
 	case search.accepts(p, link.Address, link.Peer.Load):
 		// The relocation waits, since a move would defer the room's joins.
-		if r.chooseTarget(&move{isOptional: true}) == nil || search.region != "" && !r.canMoveWithoutRejoin(link) {
+		if !r.TestDestination(link.Address) || r.chooseTarget(&move{isOptional: true}) == nil || search.region != "" && !r.canMoveWithoutRejoin(link) {
 			return
 		}
 		r.startOptionalMove()

@@ -27,6 +27,8 @@ type RoomConfig struct {
 	Media    *section.Section
 	Standbys *replication.Group
 	GetState func() RoomState
+	// TestDestination reports whether the node at address reaches the room's other sections. Repeated calls run that test.
+	TestDestination func(address string) bool
 	// ReleaseIfSettled gives up an empty room, and Yield ends the term without a successor.
 	ReleaseIfSettled, Yield func()
 }
@@ -79,6 +81,17 @@ func (r *Room) Close() {
 
 // startMove begins a move to the room's best standby. The next Advance continues it.
 func (r *Room) startMove() { r.move = &move{startTime: r.planner.Loop.Now()} }
+
+// MoveForBrokenPath requests a move to the standby at address, which reaches sections of the room that this node does not.
+// The caller repeats it while that holds.
+func (r *Room) MoveForBrokenPath(address string) (hasStarted bool) {
+	return r.move == nil && r.requestChange(reasonBrokenPath, func() bool {
+		if link := r.chooseTarget(&move{}); link != nil && link.Address == address {
+			r.startMove()
+		}
+		return r.move != nil
+	})
+}
 
 // IsPending reports whether a move has started, and has not been aborted.
 func (r *Room) IsPending() bool { return r.move != nil }

@@ -28,8 +28,12 @@ func (l *Link) isCutOffFromClients() bool {
 }
 
 // isCutOffFromSections reports whether only the other standby could exchange media with the room's other sections.
+// A standby that has been told to take over stays the target.
 func (l *Link) isCutOffFromSections() bool {
 	g := l.group
+	if target := g.source.GetMove().Target; target != nil {
+		return target != l
+	}
 	return g.source.LacksRelay(l.Address) && slices.ContainsFunc(g.standbys, func(other *Link) bool {
 		return other.IsLive() && !g.source.LacksRelay(other.Address)
 	})

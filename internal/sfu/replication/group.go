@@ -44,7 +44,7 @@ type Source interface {
 	NewMessage() *wire.Replication
 	// StartPathProbe has a few clients check node, which reports a success to Peers.HandleProbeSuccess.
 	StartPathProbe(node *registry.Node) (hasStarted bool)
-	// LacksRelay reports whether the room spans nodes, and the relay to the peer at address fails.
+	// LacksRelay reports whether the room spans nodes, and the peer at address may not reach its other sections.
 	LacksRelay(address string) bool
 	// NeedsStandbys reports whether any state must outlast this node and the store.
 	NeedsStandbys() bool

@@ -34,7 +34,8 @@ const (
 // AdmitMember chooses the section of a join. admitLocally returns nil if section 0 may take it.
 func (h *Hub) AdmitMember(request *wire.Attach, admitLocally func() *protocol.Error) room.Admission {
 	writer := h.Roster.GetWriter()
-	if replaced := writer.Staged.GetMember(writer.Staged.FindIdentity(request.Member.Identity)); replaced != nil {
+	if replaced := writer.Staged.GetMember(writer.Staged.FindIdentity(request.Member.Identity)); replaced != nil &&
+		(replaced.Section == 0 || h.getSection(replaced.Section).canServe()) {
 		return room.Admission{Section: replaced.Section}
 	}
 	// An empty region stands for any.
@@ -119,9 +120,15 @@ func (h *Hub) countFreeInWriter() int {
 	return max(0, min(h.service.GetLimits().SectionSize, h.GetCapacity())-h.Roster.GetWriter().Staged.GetSectionSize(0))
 }
 
+// canServe reports whether a new member of the section would get its roster, and the media of section 0.
+func (s *remoteSection) canServe() bool {
+	h := s.hub
+	return !s.isSilent(h.loop.Now(), lookupTimeout) && (!h.isOverdue(s.index) || !h.service.Prober.IsUnreachable(s.state.Owner.Address))
+}
+
 // countFree returns the number of further members that the section admits, up to size.
 func (s *remoteSection) countFree(size int) int {
-	if s.isSilent(s.hub.loop.Now(), lookupTimeout) {
+	if !s.canServe() {
 		return 0
 	}
 	return max(0, min(size, s.status.Capacity)-s.hub.Roster.GetWriter().Staged.GetSectionSize(s.index))

@@ -43,7 +43,11 @@ type forwardedRestriction struct {
 
 // NewFollower returns the Follower of a term of a further section.
 func (s *Service) NewFollower(term Term) *Follower {
-	return &Follower{base: s.newBase(term), restrictions: map[uint64]*forwardedRestriction{}, startTime: s.Loop.Now()}
+	f := &Follower{base: s.newBase(term), restrictions: map[uint64]*forwardedRestriction{}, startTime: s.Loop.Now()}
+	f.lacksMessages = func(index int) bool {
+		return index == 0 && f.loop.Now().Sub(max(f.hub.inputTime, f.startTime)) >= lookupTimeout
+	}
+	return f
 }
 
 // Inherit implements Coordinator.
@@ -156,6 +160,7 @@ func (f *Follower) RunTick() {
 	if (isUnknown || isOverdue) && !f.isReading && f.Roster.GetWriter() != nil {
 		f.readRoom(f.verifyListing)
 	}
+	f.updateRepair()
 	f.sendStatus()
 }
 

@@ -64,7 +64,14 @@ type remoteSection struct {
 }
 
 // NewHub returns the Hub of a term of section 0.
-func (s *Service) NewHub(term Term) *Hub { return &Hub{base: s.newBase(term)} }
+func (s *Service) NewHub(term Term) *Hub {
+	h := &Hub{base: s.newBase(term)}
+	h.lacksMessages = func(index int) bool {
+		section := h.sections.Get(index)
+		return section != nil && h.loop.Now().Sub(max(section.inputTime, section.startTime)) >= lookupTimeout
+	}
+	return h
+}
 
 // Inherit implements Coordinator.
 func (h *Hub) Inherit(directory *wire.SectionDirectory) {
@@ -133,6 +140,7 @@ func (h *Hub) RunTick() {
 		}
 	}
 	h.updateDirectory()
+	h.updateRepair()
 	h.sendFeeds()
 }
 

@@ -29,7 +29,10 @@ type ProberConfig struct {
 	Loop    *eventloop.Loop
 	Logger  *slog.Logger
 	Workers mediaplane.Workers
-	// RelayAddress and Incarnation are the node's.
+	// Send also accepts Address.
+	Send func(address string, envelope *wire.Envelope)
+	// Address, RelayAddress and Incarnation are the node's.
+	Address      string
 	RelayAddress netip.AddrPort
 	Incarnation  uint64
 }
@@ -42,6 +45,8 @@ type Prober struct {
 	// route is known only to the cluster, so that no other sender can load the control loop.
 	route relay.Route
 	paths sorted.Map[string, *relayPath]
+	// delegated is by the peer's address.
+	delegated sorted.Map[string, *delegatedTests]
 }
 
 // relayPath is the state of the test with one peer.
@@ -50,6 +55,8 @@ type relayPath struct {
 	// datagramTime is the arrival of the peer's latest datagram, and messageTime that of its latest wire.RelayProbe.
 	datagramTime, messageTime, nextProbeTime eventloop.Time
 	failedCount                              int
+	// testTime is that of the latest TestPath, and proofTime that of the latest reply that has proven both directions.
+	testTime, nextTestTime, proofTime eventloop.Time
 }
 
 // NewProber has the workers listen for probes.
@@ -72,7 +79,8 @@ func (p *Prober) openPath(address string) *relayPath {
 // ProbePeers starts the probes that are due, and forgets the peers that no longer answer.
 func (p *Prober) ProbePeers(peers []*liveness.Peer) {
 	now := p.config.Loop.Now()
-	p.paths.DeleteFunc(func(path *relayPath) bool { return now.Sub(path.messageTime) > probeLifetime })
+	p.paths.DeleteFunc(func(path *relayPath) bool { return now.Sub(max(path.messageTime, path.testTime)) > probeLifetime })
+	p.sendQueries()
 	for _, peer := range peers {
 		if !peer.IsUp(probeRetryInterval) {
 			continue
@@ -83,12 +91,18 @@ func (p *Prober) ProbePeers(peers []*liveness.Peer) {
 	}
 }
 
-func (p *Prober) hasDatagram(path *relayPath) bool {
-	return path.datagramTime != 0 && p.config.Loop.Now().Sub(path.datagramTime) < probeLifetime
+// getDatagramAge returns probeLifetime for any higher age.
+func (p *Prober) getDatagramAge(path *relayPath) time.Duration {
+	return min(p.config.Loop.Now().Sub(path.datagramTime), probeLifetime)
+}
+
+// isProof reports whether a datagram with age proves its direction of path. A test on demand voids the earlier ones.
+func (p *Prober) isProof(path *relayPath, age time.Duration) bool {
+	return age < min(probeLifetime, p.config.Loop.Now().Sub(path.testTime)+testLifetime)
 }
 
 func (p *Prober) buildMessage(path *relayPath) *wire.RelayProbe {
-	return &wire.RelayProbe{Address: p.config.RelayAddress, Route: p.route, HasDatagram: p.hasDatagram(path)}
+	return &wire.RelayProbe{Address: p.config.RelayAddress, Route: p.route, DatagramAge: p.getDatagramAge(path)}
 }
 
 // sendDatagram sends the datagram that the node at address has asked for.
@@ -96,7 +110,7 @@ func (p *Prober) sendDatagram(address string, probe *wire.RelayProbe) *relayPath
 	path, now := p.openPath(address), p.config.Loop.Now()
 	if path.route != probe.Route {
 		// A new process may have other settings.
-		*path = relayPath{route: probe.Route, nextProbeTime: min(path.nextProbeTime, now.Add(probeRetryInterval))}
+		*path = relayPath{route: probe.Route, testTime: path.testTime, nextProbeTime: min(path.nextProbeTime, now.Add(probeRetryInterval))}
 	}
 	path.messageTime = now
 	p.config.Workers.Send(0, mediaplane.SendRelayProbe{Address: probe.Address, Route: probe.Route, SourceRoute: p.route})
@@ -117,7 +131,11 @@ func (p *Prober) HandleReply(address string, probe *wire.RelayProbe) {
 		return
 	}
 	path := p.sendDatagram(address, probe)
-	if probe.HasDatagram && p.hasDatagram(path) {
+	isPeerReceiving, isSelfReceiving := p.isProof(path, probe.DatagramAge), p.isProof(path, p.getDatagramAge(path))
+	if isPeerReceiving && isSelfReceiving {
+		if max(probe.DatagramAge, p.getDatagramAge(path)) < testLifetime {
+			path.proofTime = p.config.Loop.Now()
+		}
 		if path.failedCount >= maxFailedProbes {
 			p.config.Logger.Info("relay path works again", "peer", address)
 		}
@@ -127,8 +145,8 @@ func (p *Prober) HandleReply(address string, probe *wire.RelayProbe) {
 	path.nextProbeTime = p.config.Loop.Now().Add(probeRetryInterval)
 	if path.failedCount++; path.failedCount == maxFailedProbes {
 		p.config.Logger.Error("UDP to or from a peer's sfu.relay_advertise fails, so no section opens there", "peer", address,
-			"peerRelayAddress", probe.Address, "isPeerReceiving", probe.HasDatagram,
-			"ownRelayAddress", p.config.RelayAddress, "isSelfReceiving", p.hasDatagram(path))
+			"peerRelayAddress", probe.Address, "isPeerReceiving", isPeerReceiving,
+			"ownRelayAddress", p.config.RelayAddress, "isSelfReceiving", isSelfReceiving)
 	}
 }
 

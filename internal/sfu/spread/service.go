@@ -12,6 +12,7 @@
 //     ledger says so.
 //   - A section is unlisted only after it has committed an empty roster without an unacknowledged leave.
 //   - Each message makes up for the earlier ones, and silence changes no answer. A silent section's members do not time out.
+//   - A section moves for a broken path only to a standby with strictly more working paths to the other sections.
 //   - A room that has never had a further section sends nothing.
 package spread
 
@@ -105,6 +106,12 @@ type Coordinator interface {
 	RunTick()
 	// IsNeeded reports whether the section must keep its owner although it may be empty.
 	IsNeeded() bool
+	// HandleOverdueSections takes the indexes of a mediaplane.SectionsOverdue.
+	HandleOverdueSections(indexes []int)
+	// GetRepairTarget returns the address of the standby to which a move would repair a path to another section, or "".
+	GetRepairTarget() string
+	// TestDestination reports whether the node at address reaches every section that this one does. It is Prober.TestPath.
+	TestDestination(address string) bool
 	Close()
 }
 
@@ -116,7 +123,10 @@ type base struct {
 	room      string
 	index     int
 	directory *wire.SectionDirectory
-	isClosed  bool
+	repair    repairState
+	// lacksMessages reports whether this owner expects messages of the section with index, and gets none.
+	lacksMessages func(index int) bool
+	isClosed      bool
 }
 
 func (s *Service) newBase(term Term) base {

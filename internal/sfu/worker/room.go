@@ -46,6 +46,9 @@ func (r *room) promote(hasPreviousOwnerExited bool) {
 		HandleSpeakers: func(speakers protocol.Speakers) {
 			r.worker.config.Emit(mediaplane.SpeakersChanged{Room: r.key, Speakers: speakers})
 		},
+		HandleOverdueSections: func(indexes []int) {
+			r.worker.config.Emit(mediaplane.SectionsOverdue{Room: r.key, Indexes: indexes})
+		},
 		SendRelay: r.sendRelay, SendDatagram: r.worker.sendRelayDatagram, Random: r.worker.config.Random,
 	})
 	r.setWorkers(r.workerIndexes)

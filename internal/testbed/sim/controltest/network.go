@@ -19,12 +19,16 @@ type path struct {
 	link slowLink
 }
 
+func (p *Process) isBlockedTo(target *Process) bool {
+	return p.isOutboundBlocked || target.isInboundBlocked || slices.Contains(p.blockedPeers, target) || slices.Contains(target.blockedPeers, p)
+}
+
 func (c *Cluster) getPath(source, target *Process) *path {
 	p := c.paths[[2]*Process{source, target}]
 	if p == nil {
 		p = &path{}
 		p.timer = c.Loop.NewTimer(func() {
-			if source.isOutboundBlocked || target.isInboundBlocked || slices.Contains(source.blockedPeers, target) || slices.Contains(target.blockedPeers, source) {
+			if source.isBlockedTo(target) {
 				p.timer.SetAfter(20 * time.Millisecond)
 				return
 			}

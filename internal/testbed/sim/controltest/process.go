@@ -34,6 +34,8 @@ type Process struct {
 	IsMediaBlocked, IsEgressBlocked bool
 	// IsRelayBlocked drops the datagrams that other nodes send to a node.
 	IsRelayBlocked bool
+	// RelayBlockedSources are the nodes whose datagrams to this one are dropped.
+	RelayBlockedSources []*Process
 	// MediaLoss is the share of packets that are lost between a node and each client.
 	MediaLoss float64
 	// BlockedClients do not reach the node.

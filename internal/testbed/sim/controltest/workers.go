@@ -60,6 +60,7 @@ type workerRoom struct {
 
 	isStandby, isChecking bool
 	sessions              sorted.Map[protocol.MemberID, *workerSession]
+	relay                 relayModel
 }
 
 // hasClient reports whether r is a section of the room of client.
@@ -188,11 +189,13 @@ func (w *Workers) Send(workerIndex int, command mediaplane.Command) {
 		if session := w.getRoom(workerIndex, command.Key.Room).sessions.Get(command.Key.MemberID); session != nil {
 			w.instance.loop.RunAfter(mediaplane.PathMeasurementDuration, func() { w.reportProbes(session) })
 		}
+	case mediaplane.SetSections:
+		w.getRoom(workerIndex, command.Room).relay.others = command.Topology.Others
 	case mediaplane.SendRelayProbe:
 		c := w.instance.process.cluster
 		target := c.nodesByRelayAddress[command.Address]
 		c.enqueue(w.instance.process, target, func() {
-			if target.instance.isAlive() && !target.IsRelayBlocked {
+			if target.instance.isAlive() && !target.isRelayBlockedFrom(w.instance.process) {
 				target.Workers.emit(mediaplane.RelayProbeReceived{SourceRoute: command.SourceRoute})
 			}
 		})
@@ -236,6 +239,7 @@ func (w *Workers) runChecks() {
 	}
 	w.ownedCount = 0
 	for _, room := range w.rooms {
+		w.checkRelay(room)
 		for _, session := range room.sessions.ListValues() {
 			w.checkSession(room, session)
 			if totals := &w.totals[room.workerIndex]; !room.isStandby {
