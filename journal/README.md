@@ -49,6 +49,7 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [A store member never resumes its Raft identity](store-recovery.md)
 - [A store with a backlog](store-backlog.md)
 - [Verifying a restart of the whole store](store-restarts.md)
+- [An orderly stop of the store excludes a rollback](orderly-stops.md)
 - [Recovering the store by lineage](store-lineage.md) \*
 
 ## Failover

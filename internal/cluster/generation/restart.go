@@ -1,6 +1,6 @@
 package generation
 
-// A restart of the whole store may hide a rollback of every disk. It is verified once Record.StoreID is the store's again.
+// A restart of the whole store changes its ID if it may hide a rollback of every disk. It is verified once Record.StoreID is the store's again.
 //
 // A process that knows a revision from before the restart verifies it at once, or finds the loss. A process that knows none
 // has nothing to compare, so it waits for one that does, or until every listed node has reported that it knows none or is retired.

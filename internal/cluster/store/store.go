@@ -83,7 +83,7 @@ type Entry struct {
 // Result is the outcome of a Transaction.
 type Result struct {
 	HasSucceeded bool
-	// StoreID changes whenever the whole store starts. See IsSameStore.
+	// StoreID changes whenever the whole store starts without proof that its disks are current. See IsSameStore.
 	StoreID uint64
 	// Revision is the store's revision after the transaction, and so that of each key it wrote.
 	Revision int64

@@ -12,12 +12,15 @@ import (
 
 func TestOrderlyStopNeedsNoOperatorIfTheStoreExitsFirst(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Mark(t, "a node that exits after the store cannot store its retirement, and is awaited")
 	c := controltest.New(t, controltest.Options{})
 	c.Loop.RunFor(2 * time.Second)
 	c.IsStoreDown = true
 	stopNodes(c, c.Nodes...)
-	restartStore(c, c.Database, c.Gateways...)
+	// After an orderly stop the store keeps its ID: TestStoreIDChangesUnlessMostDisksAreFromAnOrderlyStop.
+	for _, gateway := range c.Gateways {
+		gateway.Restart()
+	}
+	c.IsStoreDown = false
 	c.AddNode()
 	c.WaitUntil(time.Minute, "a join succeeds on a node at a new address", c.NewClient(room).Start().IsConfirmed)
 }

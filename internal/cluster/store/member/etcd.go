@@ -1,7 +1,6 @@
 package member
 
 import (
-	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -22,7 +21,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
 
-	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/store/etcdstore"
 	"github.com/curvato/steadycall/internal/cluster/store/recovery"
 	"github.com/curvato/steadycall/internal/ops/config"
@@ -89,7 +87,6 @@ func (m *Member) newEtcdConfig(directory string) (*embed.Config, error) {
 
 // startAlone starts a cluster of one from merged content.
 func (m *Member) startAlone(content recovery.Content, clocks recovery.Clocks) (*instance, error) {
-	content.ClusterID = store.NewRestartID(cmp.Or(content.ClusterID, rand.Uint64()), rand.Uint32())
 	self := membership.NewMember(m.config.Address, []url.URL{getRaftURL(m.config.Address)}, "", nil)
 	self.ID = types.ID(rand.Uint64())
 	origin := recovery.Origin{Clocks: clocks, NeedsSecondVoter: len(m.config.Endpoints) > 1}

@@ -157,6 +157,7 @@ func (i *instance) advanceRole(voters []*membership.Member) error {
 	if err := i.serveClients(); err != nil {
 		return err
 	}
+	i.member.isDiskCurrent.Store(true)
 	i.server.GoAttach(i.recordChecksums)
 	i.server.GoAttach(i.scrubDatabase)
 	i.server.GoAttach(i.probeQuorum)

@@ -23,6 +23,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/curvato/steadycall/internal/ops/config"
@@ -80,6 +81,8 @@ type Member struct {
 	tlsFiles pki.Files
 	// exitedAddresses are the voters whose exit ended the quorum of the latest instance that lost it.
 	exitedAddresses []string
+	// isDiskCurrent means that this process has served clients, or has found the stop record of one that has.
+	isDiskCurrent atomic.Bool
 
 	mutex  sync.Mutex
 	state  peerState
@@ -148,12 +151,13 @@ func (m *Member) Run(ctx context.Context) error {
 			return err
 		}
 	}
+	m.writeStopRecord()
 	return nil
 }
 
 // runIdentity waits for a safe way to start etcd, and runs it until it has to stop.
 func (m *Member) runIdentity(ctx context.Context) error {
-	waiting := &waiter{member: m, disk: m.disk.readLogs(m.config.Address)}
+	waiting := &waiter{member: m, disk: m.readDisk()}
 	running, err := waiting.waitUntilStarted(ctx)
 	if running == nil {
 		return err

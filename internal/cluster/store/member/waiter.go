@@ -6,12 +6,14 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	randv2 "math/rand/v2"
 	"net"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/store/recovery"
 )
 
@@ -77,7 +79,7 @@ func (w *waiter) setWriteError(err error, checkDelay time.Duration) {
 		w.waitID = ""
 		if err == nil {
 			// An abandoned write may have changed the logs.
-			w.disk = w.member.disk.readLogs(w.disk.Address)
+			w.disk = w.member.readDisk()
 		}
 	}
 	w.disk.WriteError, w.diskCheckTime = "", time.Now().Add(checkDelay)
@@ -187,6 +189,9 @@ func (w *waiter) recoverStore(ctx context.Context, plan recovery.Plan, states []
 		// A new cluster ID starts a generation.
 		content.ClusterID = 0
 	}
+	if !plan.ExcludesRollback || content.ClusterID == 0 {
+		content.ClusterID = store.NewRestartID(cmp.Or(content.ClusterID, randv2.Uint64()), randv2.Uint32())
+	}
 	for _, log := range plan.Superseded {
 		logger.Warn("a member's disk holds an earlier history, which is not used", "address", log.Address)
 	}
@@ -225,7 +230,7 @@ func (w *waiter) finishStart(running *instance, err error) (*instance, error) {
 		return running, nil
 	}
 	w.member.config.Logger.Warn("cannot start the store member", "error", err)
-	w.disk = w.member.disk.readLogs(w.disk.Address)
+	w.disk = w.member.readDisk()
 	w.startErr, w.startTime = err, time.Now().Add(retryInterval)
 	if isDiskUnwritable(err) {
 		w.setWriteError(err, retryInterval)

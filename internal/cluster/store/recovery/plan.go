@@ -24,6 +24,13 @@ type Disk struct {
 	ReadError, WriteError string
 	// FailedRecoveryCount is the number of recoveries that the member has begun since it last served clients.
 	FailedRecoveryCount int64
+	// IsCurrent means that the directory is proven to have every entry that the member has acknowledged.
+	IsCurrent bool
+}
+
+// IsIntact reports whether the disk has a log, and no known damage.
+func (d Disk) IsIntact() bool {
+	return len(d.Logs) > 0 && d.ReadError == "" && !slices.ContainsFunc(d.Logs, func(log Log) bool { return log.IsDamaged })
 }
 
 // Plan says how a store continues.
@@ -36,6 +43,8 @@ type Plan struct {
 	Superseded []Log
 	// IsComplete means that the members with Sources intersect every majority, or that there are no Sources.
 	IsComplete bool
+	// ExcludesRollback means that no quorum can have committed anything without a member whose disk is current.
+	ExcludesRollback bool
 }
 
 // NewPlan returns the Plan for the disks of all members, which every member must pass in the same order.
@@ -83,7 +92,20 @@ func NewPlan(disks []Disk) (Plan, error) {
 	}
 	slices.SortStableFunc(plan.Sources, func(left, right Log) int { return right.Position.Compare(left.Position) })
 	plan.IsComplete = intersectsEveryMajority(len(listAddresses(plan.Sources)), len(latest.VoterIDs))
+	plan.ExcludesRollback = plan.IsComplete && len(plan.Superseded) == 0 && excludesRollback(disks, plan.Sources, len(latest.VoterIDs))
 	return plan, nil
+}
+
+// excludesRollback counts the members without a current source. They must be no quorum of voterCount voters, or of
+// one fewer, since the latest promotion may be uncommitted. A store of several members never serves with a quorum of one.
+func excludesRollback(disks []Disk, sources []Log, voterCount int) bool {
+	currentCount, addresses := 0, listAddresses(sources)
+	for _, disk := range disks {
+		if disk.IsCurrent && slices.Contains(addresses, disk.Address) {
+			currentCount++
+		}
+	}
+	return currentCount > 0 && max(len(disks), voterCount)-currentCount <= max(1, (voterCount-1)/2)
 }
 
 // selectLeader returns the address of a member with the least FailedRecoveryCount: preferredAddress, or else the first.
