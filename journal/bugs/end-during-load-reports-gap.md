@@ -10,6 +10,6 @@ At first only an end waited. Two runs of random faults on real processes then ha
 
 **Cost.** Just after a takeover, a removal takes one more read for each 256 KiB of retained messages.
 
-**What remains.** A join does not wait, so the member that it replaces can get such a gap.
+**The other leaves.** A join that replaces a member, and a timeout, gave the same gap. They now wait for the load too, so a reload just after a takeover takes those reads longer. The timeout has no test.
 
 **Tests.** `data_load_test.go` in `internal/sfu/control`.

@@ -6,7 +6,7 @@
 
 **Cause.** Each resume restarts the member's timeout, so a member can outlast the history. A client that is far behind extends the history, but only if it is still behind at the room's tick. A replay that was written to a closing connection counted as read.
 
-**Fix.** A resume that lacks a message older than 20 s extends the history by 60 s. A younger message outlasts the timeout of 30 s anyway, so ordinary resumes should extend nothing. An independent tester (a model) showed that they do if the room has a message for another member. That is open.
+**Fix.** A resume that lacks a message older than 20 s extends the history by 60 s. A younger message outlasts the timeout of 30 s anyway, so ordinary resumes should extend nothing. They [did at first](resumes-keep-messages-of-others.md).
 
 **Cost.** Such a room keeps its messages longer, within the same 4 MiB.
 

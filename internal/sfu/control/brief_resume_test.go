@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -28,5 +29,24 @@ func TestResumesThatEndBeforeTheirReplayKeepTheMessages(t *testing.T) {
 	c.Loop.RunFor(3 * time.Second)
 	if len(absent.Data) != 1 || len(absent.DataGaps) != 0 {
 		t.Errorf("received %d messages and %d gaps, expected 1 and 0", len(absent.Data), len(absent.DataGaps))
+	}
+}
+
+func TestResumesOfAnotherMemberDoNotKeepAnAddressedMessage(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{})
+	clients := c.StartRoom(room, 3)
+	sender, recipient, other := clients[0], clients[1], clients[2]
+	sender.SendData("text", recipient.MemberID)
+	for range 4 {
+		c.Loop.RunFor(25 * time.Second)
+		other.Disconnect()
+	}
+	socket := c.Dial(c.Gateways[0])
+	recipient.IsOffline = true
+	socket.Send(protocol.ClientMessage{Resume: &protocol.Resume{ResumeToken: recipient.ResumeToken, Attempt: recipient.Join.Attempt + 1}})
+	c.Loop.RunFor(time.Second)
+	if !slices.ContainsFunc(socket.Received, func(message protocol.ServerMessage) bool { return message.DataGap != nil }) {
+		t.Error("a resume from index 0 got no dataGap after 100 s, expected the message to have expired")
 	}
 }

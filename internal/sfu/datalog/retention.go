@@ -5,6 +5,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/protocol"
 )
 
 const (
@@ -65,19 +66,26 @@ func (l *Log) IsEmpty() bool { return len(l.records) == 0 }
 
 // HandleReaderPosition takes the position of a connected client. No message expires by age while one is far behind,
 // nor for Retention after that.
-func (l *Log) HandleReaderPosition(now eventloop.Time, index uint64) {
-	l.extendRetention(now, index, minReplayAge)
+func (l *Log) HandleReaderPosition(now eventloop.Time, member protocol.MemberID, index uint64) {
+	l.extendRetention(now, member, index, minReplayAge)
 }
 
 // HandleResumePosition is HandleReaderPosition for a resume, whose connection may end before its replay arrives.
-func (l *Log) HandleResumePosition(now eventloop.Time, index uint64) {
-	l.extendRetention(now, index, minResumeAge)
+func (l *Log) HandleResumePosition(now eventloop.Time, member protocol.MemberID, index uint64) {
+	l.extendRetention(now, member, index, minResumeAge)
 }
 
-func (l *Log) extendRetention(now eventloop.Time, index uint64, minAge time.Duration) {
-	unread := l.listBetween(index, l.committedIndex)
-	if len(unread) > 0 && l.getClock(now)-unread[0].commitTime >= minAge {
-		l.retention.endTime = l.getClock(now) + Retention
+func (l *Log) extendRetention(now eventloop.Time, member protocol.MemberID, index uint64, minAge time.Duration) {
+	if !l.committed.concerns(member, index) {
+		return
+	}
+	clock, records := l.getClock(now), l.listBetween(index, l.committedIndex)
+	// A client's index does not pass the messages for others.
+	for position := 0; position < len(records) && clock-records[position].commitTime >= minAge; position++ {
+		if record := &records[position]; record.summary == nil && record.isFor(member) {
+			l.retention.endTime = clock + Retention
+			return
+		}
 	}
 }
 

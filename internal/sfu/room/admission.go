@@ -117,6 +117,11 @@ func (r *Room) admitJoin(a *attachment, refusal *protocol.Error) (section int, i
 		})
 		return 0, false
 	}
+	if id != 0 && !r.data.log.IsLoaded() {
+		// Only the loaded log tells whether the replaced member has missed a message.
+		r.runAfterDataLoad(func() { r.handleAttach(a) })
+		return 0, false
+	}
 	if id != 0 && id != a.replacedID {
 		replacement := wire.Replacement{MemberID: id}
 		if replaced != nil {

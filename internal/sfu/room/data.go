@@ -230,7 +230,7 @@ func (r *Room) runDataTick() {
 		// The order of this iteration has no effect on the result.
 		for a := range r.attachments {
 			if index, isReading := a.GetDataIndex(); isReading {
-				log.HandleReaderPosition(now, index)
+				log.HandleReaderPosition(now, a.member.state.Record.ID, index)
 			}
 		}
 		if log.ExpireByAge(now) {

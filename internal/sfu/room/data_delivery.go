@@ -29,7 +29,7 @@ func (a *attachment) startReading() {
 	if log.IsKnownIndex(index) {
 		startIndex := log.GetStartIndex(id, index)
 		if !a.Request.IsReattachment {
-			log.HandleResumePosition(r.loop.Now(), startIndex)
+			log.HandleResumePosition(r.loop.Now(), id, startIndex)
 		}
 		a.StartReading(log, startIndex)
 		return

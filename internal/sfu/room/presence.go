@@ -22,7 +22,8 @@ func (m *Member) checkPresence() {
 	case m.state.IsLeaving && m.attachment == nil:
 		// The request may have reached an earlier owner, and no client is left to repeat it.
 		m.runAfterOwnData(m.stageRequestedLeave)
-	case isOverdue && !m.isTimeoutPending:
+	// Only the loaded data log tells whether the member has missed a message.
+	case isOverdue && !m.isTimeoutPending && r.data.isOpen:
 		// A staged leave cannot be withdrawn, and an idle node may not have noticed that the store is down.
 		m.isTimeoutPending = true
 		r.writer.StageHeader()
