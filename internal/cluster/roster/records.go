@@ -79,6 +79,9 @@ type Header struct {
 	EndVersion uint64 `json:"end,omitzero"`
 	// RecorderTimes applies while the Meeting has a RecordingVersion.
 	RecorderTimes RecorderTimes `json:"recorderTimes,omitzero"`
+	// LastBackupID is the last member that a restore has brought back, or 0 once such members may resume. Unlike the
+	// restore's generation, it outlasts a loss of the store.
+	LastBackupID protocol.MemberID `json:"lastBackupId,omitzero"`
 	// TrimmedVersion is the Version at the latest TrimRoom.
 	TrimmedVersion uint64 `json:"trimmed,omitzero"`
 	// IsIncomplete means that Restore has written only a part of the roster.

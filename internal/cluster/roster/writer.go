@@ -128,6 +128,14 @@ func (w *Writer) StageStandbys(first, second Grant) {
 	w.StageHeader()
 }
 
+// StageLastBackupID sets Header.LastBackupID.
+func (w *Writer) StageLastBackupID(id protocol.MemberID) {
+	if w.stagedHeader.LastBackupID != id {
+		w.stagedHeader.LastBackupID = id
+		w.StageHeader()
+	}
+}
+
 // StageRelease leaves an empty room without an owner. Nothing may be staged after it.
 func (w *Writer) StageRelease() {
 	w.stagedHeader.Owner = Grant{Epoch: w.header.Owner.Epoch}

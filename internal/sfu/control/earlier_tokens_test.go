@@ -128,3 +128,33 @@ func TestSectionServesNoResumeThatARestoreRefuses(t *testing.T) {
 		}
 	}
 }
+
+func TestRefusalOfARestoreOutlastsTheStoreAndTheRoomsNodes(t *testing.T) {
+	t.Parallel()
+	for _, acceptsTokens := range []bool{false, true} {
+		t.Run(fmt.Sprint("acceptsTokens ", acceptsTokens), func(t *testing.T) {
+			c := controltest.New(t, controltest.Options{NodeCount: 3})
+			member := c.StartRoom(room, 1)[0]
+			restartWithStore(c, saveBackup(t, c))
+			c.Loop.RunFor(time.Second)
+			newcomer := c.NewClient(room).Start()
+			if c.Loop.RunFor(4 * time.Second); acceptsTokens {
+				c.AcceptEarlierTokens()
+				c.WaitUntil(2*time.Second, "the backup's member resumes", member.IsConfirmed)
+			}
+			loseStore(c, memstore.New())
+			c.Loop.RunFor(5 * time.Second)
+			for _, node := range c.Nodes {
+				node.Kill()
+			}
+			for _, node := range c.Nodes {
+				node.Restart()
+			}
+			c.Loop.RunFor(10 * time.Second)
+			if !newcomer.IsConfirmed() || member.IsAttached() != acceptsTokens {
+				t.Errorf("the newcomer is confirmed: %t, and the backup's member is attached: %t; expected true and %t",
+					newcomer.IsConfirmed(), member.IsAttached(), acceptsTokens)
+			}
+		})
+	}
+}

@@ -115,6 +115,8 @@ func (m *Member) bindAttachment(a *attachment) {
 	if m.state.IsFromBackup {
 		m.state.IsFromBackup = false
 		m.MarkChanged(true)
+		// The operator has accepted the earlier tokens, which holds for every member.
+		r.runAfterLoad(func() { r.writer.StageLastBackupID(0) })
 	}
 	hadQuit := m.state.HasQuit()
 	m.setConnectionClosed(false)

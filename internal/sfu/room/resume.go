@@ -86,6 +86,26 @@ func (m *Member) checkGeneration(request *wire.Attach) *protocol.Error {
 	return refusal
 }
 
+// loadBackupMark follows the claim, for a member without a replica.
+func (m *Member) loadBackupMark(writer *roster.Writer) {
+	record := &m.state.Record
+	isRefused := record.ID <= writer.GetHeader().LastBackupID && m.room.service.config.GetGeneration().CheckToken(record.Token) != nil
+	if isRefused {
+		m.state.IsFromBackup = true
+	}
+}
+
+// storeBackupMarks lets a later owner find the members from a backup. Their IDs precede all others.
+func (r *Room) storeBackupMarks() {
+	var lastID protocol.MemberID
+	for m := range r.members.IterateValues() {
+		if m.state.IsFromBackup {
+			lastID = m.state.Record.ID
+		}
+	}
+	r.writer.StageLastBackupID(lastID)
+}
+
 // checkAttempt returns the refusal of a request whose attempt or resume token is superseded, or nil.
 func (m *Member) checkAttempt(request *wire.Attach) *protocol.Error {
 	switch {

@@ -17,8 +17,12 @@ func (r *Room) ReconcileMembers(writer *roster.Writer, done func()) {
 	r.SetMutes(writer.Committed.GetMutes())
 	eventloop.VisitInSteps(r.loop, writer.Committed.ListRecords(), func(record *roster.Record) {
 		if !r.isClosed {
+			hasReplica := r.members.Get(record.ID) != nil
 			r.putMember(record)
-			r.members.Get(record.ID).loadAttempts(writer)
+			m := r.members.Get(record.ID)
+			if m.loadAttempts(writer); !hasReplica {
+				m.loadBackupMark(writer)
+			}
 		}
 	}, func() {
 		if !r.isClosed {
@@ -63,6 +67,7 @@ func (r *Room) LoadRoster() {
 		}
 	}
 	r.host.HandleCountChange()
+	r.storeBackupMarks()
 	r.completeMutes()
 	r.stopRestoredRecording()
 	r.continueResumes()
