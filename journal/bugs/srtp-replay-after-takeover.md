@@ -48,6 +48,22 @@ A lost or slow acknowledgement now costs live packets. The gaps in ms, as p50 / 
 No run had a violation. With `region-loss.yaml --scale 0.1`, the same seeds had equal audio gaps, and one video median rose by 27 ms.
 
 Those runs had silent failures, and missed a cost. After a kill, with half of 420 members on weak links, the video gap at p99 rises from 551, 557 and 476 ms to 692, 703 and 793 ms with this commit alone (`sim`, seeds 1 to 3). Audio is unchanged.
-That probably explains why two of three runs of the peak have 0.9 and 1.2 s, against 0.6 s. An untested guess at the cause: a keyframe that was requested before the acknowledgement is refused too.
+That probably explains why two of three runs of the peak have 0.9 and 1.2 s, against 0.6 s.
+
+**Fifth fix: no wait after an exit.** On a weak uplink the acknowledgement is lost or queued, so the range ends up to 100 ms too late. It then covers the first keyframe, which the SDKs send unasked at the switch.
+A process that has exited accepts nothing after the takeover, so the third fix's range is complete for it. The wait now applies only to an owner that may still run.
+
+The video gap in ms after a kill, for 2,467 members of which half are on weak links (`sim`, 16 seeds):
+
+| Option | p50 | p90 | p97 | p99 |
+|---|---|---|---|---|
+| The fourth fix | 296 | 507 | 703 | 801 |
+| Request keyframes only once connected, which was the first guess | 293 | 503 | 703 | 858 |
+| The same, at the very instant of the connection | 291 | 494 | 672 | 864 |
+| That only for links with loss or a queue | 292 | 480 | 667 | 860 |
+| **No wait after an exit** | 281 | 468 | 554 | 667 |
+
+A later request costs the round trip that the refusal did. After a hang or a drain, that cost remains. An owner whose connection a firewall resets counts as exited, so its packets in flight can be replayed.
+Test: `TestNewOwnerAfterAnExitRefusesOnlyPacketsFromBeforeTheTakeover`.
 
 **What is left** needs an attacker who also drops the client's packets: a stream that delivers nothing for a second after the takeover, or an acknowledgement that is withheld for that long. RTCP can still be replayed until the client's first report.

@@ -35,7 +35,7 @@ type Relay struct {
 // Replica, until acknowledged, and forwards media.
 type PromoteRoom struct {
 	Room RoomKey
-	// HasPreviousOwnerExited means that no video of that node can overlap with the new owner's.
+	// HasPreviousOwnerExited means that that node neither sends nor accepts a packet after the takeover.
 	HasPreviousOwnerExited bool
 }
 

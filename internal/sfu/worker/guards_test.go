@@ -57,12 +57,16 @@ func checkReplayAfterTakeover(t *testing.T, idleDuration time.Duration, omitsSen
 	}
 }
 
-func (f *fixture) promoteWithLatestReplicas() {
+func (f *fixture) putLatestReplicas() {
 	for _, change := range filterEvents[mediaplane.ReplicaChanged](f.owner) {
 		description := f.clients[change.Key.MemberID-1].Description
 		description.Key.Room, description.Replica = standbyRoom, change.Replica
 		f.standby.HandleCommand(description)
 	}
+}
+
+func (f *fixture) promoteWithLatestReplicas() {
+	f.putLatestReplicas()
 	f.standby.HandleCommand(mediaplane.PromoteRoom{Room: standbyRoom})
 }
 
@@ -121,5 +125,33 @@ func TestNewOwnerRefusesReplayOfPacketThatWasInFlightAtTakeover(t *testing.T) {
 	f.loop.RunFor(time.Second)
 	if dropped := f.standby.getDropCounters(); dropped.Duplicate != replayCount {
 		t.Errorf("drops are %+v, expected %d duplicates", dropped, replayCount)
+	}
+}
+
+func TestNewOwnerAfterAnExitRefusesOnlyPacketsFromBeforeTheTakeover(t *testing.T) {
+	f := startCall()
+	var lastPacket []byte
+	deliverToOwner, deliverToStandby := f.hosts[f.owner.address], f.hosts[f.standby.address]
+	f.hosts[f.owner.address] = func(source netip.AddrPort, packet []byte) {
+		if deliverToOwner(source, packet); source == f.clients[1].address && secure.ClassifyPacket(packet) == secure.PacketRTP {
+			lastPacket = append(lastPacket[:0], packet...)
+		}
+	}
+	f.loop.RunFor(2*maxReplicaAge + 1500*time.Millisecond)
+	f.hosts[f.owner.address] = func(netip.AddrPort, []byte) {}
+	// Every acknowledgement of the nomination is lost.
+	liveCount := 0
+	f.hosts[f.standby.address] = func(source netip.AddrPort, packet []byte) {
+		if secure.ClassifyPacket(packet) == secure.PacketRTP {
+			liveCount++
+			deliverToStandby(source, packet)
+		}
+	}
+	f.putLatestReplicas()
+	f.standby.HandleCommand(mediaplane.PromoteRoom{Room: standbyRoom, HasPreviousOwnerExited: true})
+	f.standby.HandlePacket(ice.Endpoint{Address: f.clients[1].address}, lastPacket)
+	f.loop.RunFor(200 * time.Millisecond)
+	if dropped := f.standby.getDropCounters(); dropped.Duplicate != 1 || liveCount == 0 {
+		t.Errorf("drops are %+v after 1 replay and %d live packets, expected 1 duplicate", dropped, liveCount)
 	}
 }

@@ -19,6 +19,8 @@ type room struct {
 	sessions          []*session
 	sessionsByMember  map[protocol.MemberID]*session
 	isCheckingClients bool
+	// hasPreviousOwnerExited is that of mediaplane.PromoteRoom.
+	hasPreviousOwnerExited bool
 	// workerIndexes is empty unless the room is spread.
 	workerIndexes []int
 	// topology is nil unless the room spans nodes, and route unless this worker has its bridge.
@@ -40,7 +42,7 @@ func (r *room) promote(hasPreviousOwnerExited bool) {
 	if r.isOwner() {
 		return
 	}
-	r.isCheckingClients = false
+	r.isCheckingClients, r.hasPreviousOwnerExited = false, hasPreviousOwnerExited
 	r.media = r.worker.engine.NewRoom(forwarder.RoomConfig{
 		Epoch: r.key.Epoch, HasPreviousOwnerExited: hasPreviousOwnerExited,
 		HandleSpeakers: func(speakers protocol.Speakers) {
