@@ -131,6 +131,7 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [The whole town hall](town-hall.md)
 - [Rooms that span nodes: the control side](sections.md)
 - [The relay between sections](relay.md)
+- [Congestion of the relay](relay-congestion.md)
 - [Repairing a path between sections](section-paths.md)
 - [Letting a room span nodes](room-sections.md) \*
 - [Promise 3 in rooms that span nodes](room-sections-failover.md) \*

@@ -25,7 +25,7 @@ The emulated TCP has no congestion window, so this used the kernel's: a TUN devi
 | | 0.5% | cannot carry the rate | 18%, 443 ms | 0.02%, 108 ms |
 | | 2% | cannot carry the rate | 51%, 548 ms | 0.05%, 115 ms |
 
-CUBIC cannot carry one camera at these losses. BBR can, but each loss holds every stream for a round trip. So no TCP relay was built. The price of UDP is that nothing slows the relay down on a congested path.
+CUBIC cannot carry one camera at these losses. BBR can, but each loss holds every stream for a round trip. So no TCP relay was built. The price of UDP is that the relay needs [its own congestion control](relay-congestion.md).
 
 ## Parity
 

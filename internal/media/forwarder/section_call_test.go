@@ -27,6 +27,8 @@ type sectionCall struct {
 	owners, nodes []*sectionOwner
 	// regionLoss is the share of datagrams that is lost between regions.
 	regionLoss float64
+	// bottleneck is the path from section 0 to the other regions.
+	bottleneck bottleneck
 	// inspectDatagram, if set, sees each datagram that is sent.
 	inspectDatagram func(destination *sectionOwner, datagram []byte)
 }
@@ -87,6 +89,12 @@ func (c *sectionCall) sendDatagram(source, destination *sectionOwner, datagram [
 	if source.Region != destination.Region {
 		if delay = regionDelay; c.random.Float64() < c.regionLoss {
 			return
+		}
+		if source.Index == 0 {
+			addedDelay, isDropped := c.bottleneck.addPacket(c.loop.Now(), len(datagram))
+			if delay += addedDelay; isDropped {
+				return
+			}
 		}
 	}
 	c.loop.RunAfter(delay, func() {

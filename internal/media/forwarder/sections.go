@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/media/beacon"
+	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/connection"
 	"github.com/curvato/steadycall/internal/media/ingest"
 	"github.com/curvato/steadycall/internal/media/keyframe"
@@ -95,6 +96,7 @@ func (r *Room) SetSections(topology relay.Topology) {
 		s.bridge.SetTopology(topology)
 	case !r.partitions.isFollower:
 		config := relay.Config{Loop: loop, Random: r.config.Random, Send: r.config.SendDatagram, Deliver: s.deliverBatch}
+		config.GetReceiverLimit = func() bwe.Bitrate { return r.engine.worker.ReceiverLimit }
 		s.bridge = relay.NewBridge(config, topology)
 		r.partitions.repeatState()
 		for _, index := range slices.Sorted(maps.Keys(r.partitions.peerDemands)) {

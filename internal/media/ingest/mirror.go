@@ -71,6 +71,18 @@ func (u *Uplink) GetSenderState(sessionID uint64) *SenderState {
 	return state
 }
 
+// LimitLayers returns a copy in which only the lowest cameraCount and screenCount layers can be active.
+func (s *SenderState) LimitLayers(cameraCount, screenCount int) *SenderState {
+	limitEncodings := func(encodings []protocol.Encoding, count int) []protocol.Encoding {
+		encodings = slices.Clone(encodings)
+		clear(encodings[min(count, len(encodings)):])
+		return encodings
+	}
+	limited := *s
+	limited.encodings.Camera, limited.encodings.Screen = limitEncodings(s.encodings.Camera, cameraCount), limitEncodings(s.encodings.Screen, screenCount)
+	return &limited
+}
+
 // Mirror stands for a sender of another partition. It assembles that sender's
 // packets again, so that tiles and audio slots read only their own thread's
 // memory. It is never connected, and so sends no feedback and no keyframe request.

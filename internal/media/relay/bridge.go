@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/media/activity"
+	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/coding"
 	"github.com/curvato/steadycall/internal/media/connection"
 	"github.com/curvato/steadycall/internal/media/ingest"
@@ -42,6 +43,8 @@ type Config struct {
 	Send func(address netip.AddrPort, datagram []byte)
 	// Deliver passes a batch to every partition of the section, in order.
 	Deliver func(batch *Batch)
+	// GetReceiverLimit returns one receiver's share of the node's egress limit, or bwe.MaxEstimate if that limits none.
+	GetReceiverLimit func() bwe.Bitrate
 }
 
 // Bridge connects one section's owner to the others. It belongs to the event loop of the section's first partition.
@@ -67,8 +70,10 @@ type Bridge struct {
 	batch                                 Batch
 	deliveredDemands                      []ingest.Demand
 	tickTimer, demandTimer, deliveryTimer *eventloop.Timer
-	// encoded is scratch space.
-	encoded []byte
+	allocationTime                        eventloop.Time
+	// encoded and candidates are scratch space.
+	encoded    []byte
+	candidates []layerCandidate
 }
 
 // peer is one owner of another section.
@@ -79,12 +84,13 @@ type peer struct {
 	// salt is that of its datagrams, and inputTime the arrival of the latest, or when the peer was added.
 	salt      channel.Salt
 	inputTime eventloop.Time
+	traffic   peerTraffic
 }
 
 // NewBridge returns a Bridge that subscribes to the other sections of topology.
 func NewBridge(config Config, topology Topology) *Bridge {
 	b := &Bridge{
-		config: config, startTime: config.Loop.Now(), receiver: topology.Own.getReceiver(topology.Name),
+		config: config, startTime: config.Loop.Now(), allocationTime: config.Loop.Now(), receiver: topology.Own.getReceiver(topology.Name),
 		peers: map[int]*peer{}, peersBySalt: map[channel.Salt]*peer{}, origins: map[int]*origin{},
 		partitionDemands: map[int][]ingest.Demand{},
 	}
@@ -225,6 +231,9 @@ func (b *Bridge) sendMessage(p *peer, m *message) {
 	m.code(&encoder)
 	b.encoded = encoder.GetData()
 	p.channel.SendMessage(b.encoded)
+	if label := &m.entry.Label; m.kind == kindChain || m.kind == kindPacket && label.IsVideo && canWithhold(int(label.TrackIndex)) {
+		p.traffic.fixed.pendingBytes -= len(m.entry.Packet) + videoOverhead
+	}
 }
 
 // HandleBatch takes a batch of the partition of this section with partitionIndex.
@@ -258,8 +267,8 @@ func (b *Bridge) SendReport(report Report) {
 }
 
 func (b *Bridge) handleTick() {
-	now := b.config.Loop.Now()
-	for _, o := range listInOrder(b.origins) {
+	now, origins := b.config.Loop.Now(), listInOrder(b.origins)
+	for _, o := range origins {
 		b.expireState(o, now)
 		if o.isListed {
 			b.openPeer(o.listedOwner)
@@ -272,6 +281,7 @@ func (b *Bridge) handleTick() {
 			b.removePeer(p)
 		}
 	}
+	b.allocateLayers(origins)
 	b.advanceTransfers()
 	b.updateDemands()
 }

@@ -3,6 +3,7 @@ package relay
 import (
 	"slices"
 
+	"github.com/curvato/steadycall/internal/media/connection"
 	"github.com/curvato/steadycall/internal/media/relay/channel"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/protocol"
@@ -13,7 +14,7 @@ import (
 const (
 	// maxChainLength bounds the packets of a copy.
 	maxChainLength = 1 << 15
-	// chainTickBytes paces a transfer at 10 Mbps.
+	// chainTickBytes paces a transfer at 10 Mbps, unless its path is congested.
 	chainTickBytes = 64 << 10
 	// A request is repeated once no part has arrived for chainRequestInterval.
 	chainRequestInterval = channel.MaxAge
@@ -55,7 +56,11 @@ func (b *Bridge) advanceTransfers() {
 		if b.peers[t.peer.Index] != t.peer {
 			return true
 		}
-		for sentBytes := 0; sentBytes < chainTickBytes && t.next.chainIndex < len(t.packets); t.next.chainIndex++ {
+		tickBytes := chainTickBytes
+		if limit := t.peer.channel.GetLimit().Bitrate; limit != 0 {
+			tickBytes = min(tickBytes, limit.Scale(1-grantShare).GetBytes(connection.TickInterval))
+		}
+		for sentBytes := 0; sentBytes < tickBytes && t.next.chainIndex < len(t.packets); t.next.chainIndex++ {
 			t.next.entry.Packet = t.packets[t.next.chainIndex]
 			b.sendMessage(t.peer, &t.next)
 			sentBytes += len(t.next.entry.Packet)

@@ -6,5 +6,5 @@
 //
 // A section's media crosses to each other region once, and follows a tree within a region. Reports go to every section,
 // and carry the evidence for its watermarks. Layer demand and keyframe needs go to the sender's section, so a room has
-// one keyframe budget and one set of active layers.
+// one keyframe budget and one set of active layers. Each peer gets only the layers that fit its path and the node's egress limit.
 package relay

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/coding"
 	"github.com/curvato/steadycall/internal/media/connection"
 	"github.com/curvato/steadycall/internal/media/egress"
@@ -99,6 +100,7 @@ func FuzzMessages(f *testing.F) {
 		}
 		b := NewBridge(Config{
 			Loop: loop, Random: rand.New(rand.NewPCG(1, 2)), Send: func(netip.AddrPort, []byte) {}, Deliver: newMirrorHost(loop).handleBatch,
+			GetReceiverLimit: func() bwe.Bitrate { return bwe.MinEstimate },
 		}, topology)
 		_ = b.HandleDatagram(script)
 		greeting := coding.NewDecoder(script, 0)

@@ -5,6 +5,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/curvato/steadycall/internal/media/allocator"
 	"github.com/curvato/steadycall/internal/media/ingest"
 	"github.com/curvato/steadycall/internal/media/relay/channel"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
@@ -53,6 +54,8 @@ type source struct {
 	updateTime eventloop.Time
 	// captureTimes are those of the newest pictures of the camera and of the screen.
 	captureTimes [2]eventloop.Time
+	// meters is by track and layer.
+	meters [len(ingest.TrackSources)][allocator.LayerCount]rateMeter
 	// partitionIndex has the session of a sender of this section.
 	partitionIndex int
 	// chain has packets only for a sender of this section, and download is for any other.
@@ -77,6 +80,7 @@ func getPictureIndex(label *ingest.PacketLabel) int {
 
 func (s *source) recordVideo(now eventloop.Time, m *message) {
 	index := getPictureIndex(&m.entry.Label)
+	s.meters[m.entry.Label.TrackIndex][m.entry.Label.Layer].pendingBytes += len(m.entry.Packet) + videoOverhead
 	// A wrong clock must not block a later subscriber.
 	s.captureTimes[index] = max(s.captureTimes[index], min(m.entry.Label.CaptureTime, now))
 	if index == screenPicture {

@@ -56,6 +56,10 @@ type trackFeed struct {
 	layerEndTimes [allocator.LayerCount]eventloop.Time
 	// keyframeTime is when a keyframe was last sent.
 	keyframeTime eventloop.Time
+	// withheldCount is the number of layers, from the highest, that do not fit. None of them is sent before grantTime.
+	// stoppedCount of them have lost a packet. Until then an idle screen keeps its picture.
+	withheldCount, stoppedCount int
+	grantTime                   eventloop.Time
 }
 
 func (o *origin) findSubscriber(p *peer) *subscriber {
@@ -153,7 +157,7 @@ func (s *subscriber) expireFeeds(now eventloop.Time) {
 func (b *Bridge) sendFirstState(s *subscriber, f *feed, source *source) {
 	if !f.hasState {
 		f.hasState = true
-		b.sendMessage(s.peer, &source.state)
+		b.sendState(s, f, &source.state)
 	}
 }
 
@@ -174,13 +178,21 @@ func (b *Bridge) forwardMessage(s *subscriber, source *source, m *message) {
 		if now >= t.layerEndTimes[label.Layer] || isOvertaken {
 			return
 		}
+		if t.isWithheld(int(label.Layer)) {
+			t.stoppedCount = max(t.stoppedCount, allocator.LayerCount-int(label.Layer))
+			return
+		}
 		if label.IsKeyframeStart && int(label.Layer) >= min(t.demand.KeyframeLayer, t.demand.TopLayer) {
 			t.keyframeTime, t.demand.Urgency, t.demand.KeyframeLayer = now, keyframe.None, 0
 			b.scheduleDemands()
 		}
 		b.sendFirstState(s, f, source)
+	case m.kind == kindState:
+		f.hasState = true
+		b.sendState(s, f, m)
+		return
 	default:
-		f.hasState = m.kind == kindState
+		f.hasState = false
 	}
 	b.sendMessage(s.peer, m)
 }

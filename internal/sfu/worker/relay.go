@@ -3,18 +3,12 @@ package worker
 import (
 	"errors"
 	"net/netip"
-	"time"
 
-	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/relay"
 	"github.com/curvato/steadycall/internal/media/relay/channel"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/transport/ice"
 )
-
-// relayMeterPeriod is the time over which the relay's egress is measured.
-const relayMeterPeriod = 500 * time.Millisecond
 
 // relayState is a worker's share of the traffic between nodes. Its datagrams are no evidence about the clients' paths,
 // so they are counted apart.
@@ -23,10 +17,6 @@ type relayState struct {
 	packetCount uint64
 	// probeRoute is nil until mediaplane.ListenForRelayProbes.
 	probeRoute *relay.Route
-	// bitrate is that of the latest whole period, and byteCount the egress since periodStart.
-	bitrate     bwe.Bitrate
-	byteCount   int
-	periodStart eventloop.Time
 }
 
 // getRouteUsername returns the name under which the Router knows a route. No ICE username has a space.
@@ -82,22 +72,10 @@ func (w *Worker) dispatchRelayDatagram(route relay.Route, source ice.Endpoint, d
 func (w *Worker) sendRelayDatagram(address netip.AddrPort, datagram []byte) {
 	destination := ice.Endpoint{Address: address}
 	w.relay.packetCount++
-	w.relay.byteCount += len(datagram) + getHeaderSize(destination)
 	w.totals.BytesOut += uint64(len(datagram))
 	w.config.Send(destination, datagram)
 }
 
 func (w *Worker) sendRelayProbe(probe mediaplane.SendRelayProbe) {
 	w.config.Send(ice.Endpoint{Address: probe.Address}, channel.NewProbe(probe.Route, probe.SourceRoute))
-}
-
-// appendEgressDemands adds the relay's egress, which no share limits, in parts that every share covers.
-func (s *relayState) appendEgressDemands(demands []bwe.Bitrate, now eventloop.Time) []bwe.Bitrate {
-	if elapsed := now.Sub(s.periodStart); elapsed >= relayMeterPeriod {
-		s.bitrate, s.byteCount, s.periodStart = bwe.ComputeBitrate(s.byteCount, elapsed), 0, now
-	}
-	for rest := s.bitrate; rest > 0; rest -= bwe.MinEstimate {
-		demands = append(demands, min(rest, bwe.MinEstimate))
-	}
-	return demands
 }

@@ -162,7 +162,7 @@ func (w *Worker) HandleCommand(command mediaplane.Command) {
 		reply.Forwarding, reply.LosslessTime = w.engine.Counters, w.engine.ExchangeLosslessTime(command.LosslessTime)
 		reply.LargePacketTimes = w.engine.GetLargePacketTimes()
 		if command.EgressShare.ReceiverLimit > 0 {
-			reply.EgressDemands = w.relay.appendEgressDemands(w.engine.ListEgressDemands(), w.config.Loop.Now())
+			reply.EgressDemands = w.engine.ListEgressDemands()
 		}
 		reply.BusyTime, reply.SheddingLevel = w.config.ReadBusyTime(), w.engine.UpdateShedding()
 		reply.Backlog = w.engine.GetBacklog()

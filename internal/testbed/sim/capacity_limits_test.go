@@ -11,7 +11,6 @@ import (
 
 func TestRelayLeavesANodesOwnMembersTheirShareOfItsEgress(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Mark(t, "the relay gets its whole demand before any client, whatever the node's egress limit")
 	result := report.Build(runScenario(t, `{duration: 15s, links: {good: `+goodLink+`},
 cluster: {regions: {us: 1, eu: 1, in: 1}, node_egress: 12Mbps, region_rtt: {us-eu: 90ms, eu-in: 140ms, us-in: 200ms}},
 rooms: [{size: 8, links: good, regions: {eu: 6, us: 1, in: 1}, spanning: 100%, join: {over: 2s}}]}`, Options{}), report.Driver{Name: "sim"})

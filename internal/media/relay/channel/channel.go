@@ -1,6 +1,6 @@
 // Package channel carries small messages between two nodes in authenticated, encrypted datagrams. It repairs a loss by
 // parity and by retransmission, and delivers each message at most once, as soon as it arrives: a lost one delays no
-// other. It has no congestion control. journal/relay.md compares it with TCP.
+// other. It estimates the bitrate of a congested path, within which its caller must stay. journal/relay.md compares it with TCP.
 package channel
 
 import (
@@ -20,9 +20,13 @@ const (
 	historySize = 2048
 	// MaxAge is the age at which a message is of no more use, and is dropped.
 	MaxAge = time.Second
-	// maxResendCount bounds the traffic that a congested path causes.
-	maxResendCount   = 3
-	feedbackInterval = 50 * time.Millisecond
+	// packetOverhead is the headers of IPv6 and UDP.
+	packetOverhead = 48
+	// Repair traffic must not cause the loss that it repairs. A path with a queue gets the least parity, and
+	// retransmissions for resendShare of its other bytes, in bursts of up to maxResendCredit bytes.
+	resendShare, maxResendCredit = 0.4, 32 << 10
+	maxResendCount               = 3
+	feedbackInterval             = 50 * time.Millisecond
 	// After confirmationTimeout without an echo, the peer may have forgotten this end.
 	confirmationTimeout = time.Second
 )
@@ -72,6 +76,11 @@ type Channel struct {
 	history  [historySize]*sentDatagram
 	encoder  parityEncoder
 
+	congestion congestionEstimator
+	// sentBytes and resentBytes are the results of the next TakeSentBytes.
+	sentBytes, resentBytes int
+	resendCredit           float64
+
 	// Scratch space, valid within one call.
 	datagram, record []byte
 	missing          []uint16
@@ -100,6 +109,16 @@ func (c *Channel) Close() { c.timer.Stop() }
 
 // GetRTT returns the fastest recent round trip, or 0.
 func (c *Channel) GetRTT() time.Duration { return c.clock.rtt }
+
+// GetLimit returns what the path to the peer carries.
+func (c *Channel) GetLimit() Limit { return c.congestion.limit }
+
+// TakeSentBytes returns the bytes of the packets since the previous call, and those of the retransmissions among them.
+func (c *Channel) TakeSentBytes() (totalBytes, resentBytes int) {
+	totalBytes, resentBytes = c.sentBytes, c.resentBytes
+	c.sentBytes, c.resentBytes = 0, 0
+	return totalBytes, resentBytes
+}
 
 // SendMessage copies a message. Those of one instant share datagrams, and leave after the timers that are due.
 func (c *Channel) SendMessage(data []byte) {
@@ -130,7 +149,7 @@ func (c *Channel) openPayload(now eventloop.Time, mayAddControl bool) {
 	}
 	if in := c.inbound; in != nil && (isUnconfirmed || c.isFeedbackUrgent || now.Sub(c.feedbackTime) >= feedbackInterval) {
 		c.missing = in.missing.AppendDue(now, c.missing[:0])
-		report := feedback{in.peerTime, max(now.Sub(in.arrivalTime), 0), in.lossRate, c.missing}
+		report := feedback{in.peerTime, max(now.Sub(in.arrivalTime), 0), in.lossRate, c.missing, in.counts}
 		encoder := coding.NewEncoder(c.record[:0], now)
 		report.code(&encoder)
 		c.record, c.feedbackTime, c.isFeedbackUrgent = encoder.GetData(), now, false
@@ -151,6 +170,7 @@ func (c *Channel) sendPayload() {
 	}
 	c.payload = c.payload[:0]
 	c.transmitPayload(c.sequence)
+	c.resendCredit = min(c.resendCredit+resendShare*float64(len(c.datagram)), maxResendCredit)
 	if sent.hasMessage {
 		c.planParity()
 	}
@@ -158,6 +178,7 @@ func (c *Channel) sendPayload() {
 
 func (c *Channel) transmitPayload(sequence int64) {
 	c.datagram = c.sealer.sealPayload(c.datagram, sequence, c.history[sequence%historySize].payload)
+	c.sentBytes += len(c.datagram) + packetOverhead
 	c.config.Send(c.datagram)
 }
 
@@ -197,14 +218,21 @@ func (c *Channel) handleFeedback(body []byte, peerTime eventloop.Time) {
 	}
 	c.clock.addSample(arrivalTime, peerTime, max(arrivalTime.Sub(report.echoTime)-report.holdDuration, 0))
 	c.confirmationTime, c.encoder.lossRate = now, report.lossRate
+	c.congestion.addReport(now, report.echoTime, peerTime.Add(-report.holdDuration), report.counts)
+	hasQueue := c.congestion.hasRecentQueue(now)
+	if hasQueue {
+		c.encoder.lossRate = min(report.lossRate, initialLossRate)
+	}
 	for _, lowBits := range report.missing {
 		sequence := rtppacket.UnwrapSequence(c.sequence, lowBits)
 		if sequence <= max(c.sequence-historySize, 0) || sequence > c.sequence {
 			continue
 		}
-		if sent := c.history[sequence%historySize]; sent.resendCount < maxResendCount && now.Sub(sent.sendTime) < MaxAge {
+		if sent := c.history[sequence%historySize]; sent.resendCount < maxResendCount && now.Sub(sent.sendTime) < MaxAge && (!hasQueue || c.resendCredit > 0) {
 			sent.resendCount++
 			c.transmitPayload(sequence)
+			c.resentBytes += len(c.datagram) + packetOverhead
+			c.resendCredit = max(c.resendCredit-float64(len(c.datagram)), -maxPayloadSize)
 		}
 	}
 }

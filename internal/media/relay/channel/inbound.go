@@ -35,6 +35,7 @@ type Inbound struct {
 	peerTime, arrivalTime eventloop.Time
 	// lossRate weights the nth loss of a burst by n, since a burst needs that much more parity to be repaired as soon.
 	lossRate float64
+	counts   deliveryCounts
 	decoder  parityDecoder
 	chunk    []byte
 }
@@ -73,6 +74,7 @@ func findGreeting(payload []byte) []byte {
 // Attach replaces the incoming direction.
 func (c *Channel) Attach(inbound *Inbound) {
 	c.inbound, c.confirmationTime, c.clock = inbound, 0, clockEstimate{}
+	c.congestion = congestionEstimator{}
 }
 
 // HandleDatagram takes a datagram with a valid header and the attached salt, and does not retain it.
@@ -82,14 +84,18 @@ func (c *Channel) HandleDatagram(datagram []byte) error {
 		in.chunk = make([]byte, 0, max(chunkSize, len(datagram)))
 	}
 	sequence, payload, err := in.sealer.openDatagram(in.chunk, datagram)
-	switch {
-	case err != nil || len(payload) < sendTimeSize:
+	if err != nil || len(payload) < sendTimeSize {
 		return ErrAuthentication
-	case in.window.Contains(sequence):
+	}
+	// A retransmission of a datagram that parity has restored has used the path too.
+	if in.counts.byteCount += int64(len(datagram) + packetOverhead); in.window.Contains(sequence) {
 		return ErrDuplicate
 	}
 	in.chunk, payload = payload[len(payload):], slices.Clip(payload)
 	if lostCount := sequence - in.window.GetHighest() - 1; lostCount >= 0 {
+		in.counts.highestSequence = sequence
+		in.counts.lostCount += lostCount
+		in.counts.gapCount += min(lostCount, 1)
 		burst := float64(min(lostCount, maxCountedBurst))
 		in.lossRate += (burst*(burst+1)/2 - in.lossRate) / lossMemory
 		in.peerTime, in.arrivalTime = getSendTime(payload), c.config.Loop.GetArrivalTime()

@@ -53,6 +53,7 @@ type feedback struct {
 	lossRate     float64
 	// missing holds the low bits of the sequence numbers to send again.
 	missing []uint16
+	counts  deliveryCounts
 }
 
 func (f *feedback) code(c *coding.Coder) {
@@ -60,6 +61,9 @@ func (f *feedback) code(c *coding.Coder) {
 	coding.CodeBounded(c, &f.holdDuration, time.Duration(eventloop.Never))
 	c.CodeShare(&f.lossRate)
 	coding.CodeList(c, &f.missing, 0, maxNACKCount, coding.CodeInteger)
+	for _, count := range [...]*int64{&f.counts.highestSequence, &f.counts.lostCount, &f.counts.gapCount, &f.counts.byteCount} {
+		coding.CodeBounded(c, count, 1<<60)
+	}
 }
 
 // parity is a sum of the payloads whose sequence numbers are firstSequence plus the index of each bit of mask.
