@@ -44,7 +44,7 @@ func (c *Connection) handleJoin(join *protocol.Join) *protocol.Error {
 	}
 	find := wire.AdminRequest{Action: wire.AdminFindJoin, Room: claims.Room, Identity: claims.Identity, RequestID: join.RequestID}
 	if credentials.IsExpired {
-		find.PreviousID, find.PreviousRequestID = credentials.PreviousID, credentials.PreviousRequestID
+		find.PreviousID, find.PreviousRequestID, find.Attempt = credentials.PreviousID, credentials.PreviousRequestID, join.Attempt
 	}
 	// A resume needs no admission: a member has one connection at a time, and would lose its call without it.
 	if refusal == nil && g.routedCount >= g.config.MaxConnections {

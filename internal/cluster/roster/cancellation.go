@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/curvato/steadycall/protocol"
@@ -23,24 +24,49 @@ func (w *Writer) StageCancellation(identity, requestID string) (isStaged bool) {
 	if w.IsJoinCancelled(identity, requestID) {
 		return true
 	}
-	if w.isAtCancellationLimit(identity) {
-		return false
-	}
-	w.stageRemoval(Removal{Identity: identity, RequestID: requestID, Expiry: w.Clock.GetUpperBound().Add(Retention)})
-	return true
+	return w.stageJoinRecord(Removal{Identity: identity, RequestID: requestID})
 }
 
-// isAtCancellationLimit reports whether the unexpired cancellations reach the limit of identity or of the room.
-func (w *Writer) isAtCancellationLimit(identity string) bool {
+// newRefusalKey returns a key that no cancellation has, since its RequestID exceeds the limit of a client's.
+func newRefusalKey(identity, requestID string) Removal {
+	return Removal{Identity: identity, RequestID: fmt.Sprintf("refused%0*x", protocol.MaxNameBytes, hashValue(requestID))}
+}
+
+// StageJoinRefusal makes the room refuse, for Retention, the attempts below attempt of the join with identity and
+// requestID. Those may still be in flight. The refusals have the same limits as the cancellations, and none is stored beyond them.
+func (w *Writer) StageJoinRefusal(identity, requestID string, attempt uint32) {
+	if attempt > max(1, w.GetRefusedAttempt(identity, requestID)) {
+		refusal := newRefusalKey(identity, requestID)
+		refusal.RefusedAttempt = attempt
+		w.stageJoinRecord(refusal)
+	}
+}
+
+// GetRefusedAttempt returns the latest attempt of StageJoinRefusal, or 0.
+func (w *Writer) GetRefusedAttempt(identity, requestID string) uint32 {
+	if refusal := w.getRemoval(newRefusalKey(identity, requestID)); w.isActive(refusal) {
+		return refusal.RefusedAttempt
+	}
+	return 0
+}
+
+// stageJoinRecord stages a cancellation or a refusal, unless the unexpired ones of its kind reach the limit of its
+// identity or of the room.
+func (w *Writer) stageJoinRecord(record Removal) (isStaged bool) {
 	identityCount, roomCount := 0, 0
 	for _, removal := range slices.Concat(w.removals, w.stagedRemovals) {
-		if removal.RequestID != "" && removal.Identity != "" && w.isActive(removal) {
-			if roomCount++; removal.Identity == identity {
+		if removal.RequestID != "" && removal.Identity != "" && (removal.RefusedAttempt == 0) == (record.RefusedAttempt == 0) && w.isActive(removal) {
+			if roomCount++; removal.Identity == record.Identity {
 				identityCount++
 			}
 		}
 	}
-	return identityCount >= MaxIdentityCancellations || roomCount >= MaxRoomCancellations
+	if identityCount >= MaxIdentityCancellations || roomCount >= MaxRoomCancellations {
+		return false
+	}
+	record.Expiry = w.Clock.GetUpperBound().Add(Retention)
+	w.stageRemoval(record)
+	return true
 }
 
 // IsJoinCancelled reports whether a staged or committed Removal names the join with identity and requestID.

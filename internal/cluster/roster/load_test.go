@@ -60,7 +60,7 @@ func claimInPages(t *testing.T, s *unreliableStore, evidence Evidence) (writer *
 	})
 	s.loop.RunFor(time.Second)
 	writer.HandleCommit = func([]Change) {}
-	if actual, expected := writer.GetCopy().toCommitted(0), s.readRoster(t); !reflect.DeepEqual(actual, expected) {
+	if actual, expected := writer.GetCopy().toCommitted(0, 0), s.readRoster(t); !reflect.DeepEqual(actual, expected) {
 		t.Fatalf("loaded %d members and %d changes, expected %d and %d", len(actual.Members), len(actual.Changes), len(expected.Members), len(expected.Changes))
 	}
 	return writer

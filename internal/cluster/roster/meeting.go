@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/storeclock"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -67,15 +68,15 @@ func (h Header) IsMeetingEndStored() bool {
 	return h.MemberCount == 0 && (!h.IsStored() || h.EndVersion > h.Meeting.StartVersion)
 }
 
-// hasMeetingEnded reports whether the next join starts a meeting, in the state of h and log at now.
-func (h Header) hasMeetingEnded(log []Change, now eventloop.WallTime) bool {
-	return h.MemberCount == 0 && (h.EndVersion > h.Meeting.StartVersion || len(log) == 0 || log[len(log)-1].GetAge(now) >= MeetingTimeout)
+// hasMeetingEnded reports whether the next join starts a meeting, in the state of h and log at now and reading.
+func (h Header) hasMeetingEnded(log []Change, now eventloop.WallTime, reading storeclock.Reading) bool {
+	return h.MemberCount == 0 && (h.EndVersion > h.Meeting.StartVersion || len(log) == 0 || log[len(log)-1].GetAge(now, reading) >= MeetingTimeout)
 }
 
 // HasMeetingEnded reports whether the next staged join starts a meeting. Staged.GetMeeting is then that of the previous one.
 func (w *Writer) HasMeetingEnded(now eventloop.WallTime) bool {
 	header := Header{MemberCount: w.Staged.GetMemberCount(), EndVersion: w.GetEndVersion(), Meeting: w.Staged.meeting}
-	return header.hasMeetingEnded(w.Staged.log, now)
+	return header.hasMeetingEnded(w.Staged.log, now, w.Clock.GetReading())
 }
 
 // GetEndVersion returns the staged Header.EndVersion.
@@ -87,9 +88,9 @@ func (w *Writer) StageMeetingEnd(version uint64) {
 	w.StageHeader()
 }
 
-// GetAge returns the time from the change to now.
-func (c *Change) GetAge(now eventloop.WallTime) time.Duration {
-	return now.ToStandard().Sub(c.Time.ToStandard())
+// GetAge returns the time from a leave to now, at which the store's clock has reading. That clock is too coarse by itself.
+func (c *Change) GetAge(now eventloop.WallTime, reading storeclock.Reading) time.Duration {
+	return reading.BoundAge(c.ClockReading, now.ToStandard().Sub(c.Time.ToStandard()))
 }
 
 // FindIdentityLeave returns the latest leave of identity in the log, or nil.

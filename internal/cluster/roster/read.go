@@ -5,6 +5,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/cluster/storeclock"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -37,7 +38,16 @@ func ReadCommitted(loop *eventloop.Loop, source store.Store, room string, done f
 			done(Committed{}, err)
 			return
 		}
-		ReadCopy(loop, source, header, func(stored Copy, err error) { done(stored.toCommitted(loop.GetWallTime()), err) })
+		ReadCopy(loop, source, header, func(stored Copy, err error) {
+			// Only the state of an empty room depends on the time.
+			if err != nil || stored.Header.MemberCount > 0 || stored.Header.Meeting.RoomState == (protocol.RoomState{}) {
+				done(stored.toCommitted(0, 0), err)
+				return
+			}
+			storeclock.ReadTime(source, func(storedTime storeclock.Time, err error) {
+				done(stored.toCommitted(loop.GetWallTime(), storeclock.NewReading(storedTime)), err)
+			})
+		})
 	})
 }
 
@@ -61,12 +71,12 @@ func ParseCommitted(result store.Result) (Committed, error) {
 	if err != nil {
 		return Committed{}, err
 	}
-	return stored.toCommitted(0), nil
+	return stored.toCommitted(0, 0), nil
 }
 
-func (c *Copy) toCommitted(now eventloop.WallTime) Committed {
+func (c *Copy) toCommitted(now eventloop.WallTime, reading storeclock.Reading) Committed {
 	committed := Committed{Version: c.Header.Version, Members: make([]protocol.Member, len(c.Members)), Changes: ToProtocol(c.Log)}
-	if !c.Header.hasMeetingEnded(c.Log, now) {
+	if !c.Header.hasMeetingEnded(c.Log, now, reading) {
 		committed.RoomState = c.Header.Meeting.RoomState
 	}
 	for index := range c.Members {

@@ -180,6 +180,8 @@ type Change struct {
 	Record  Record               `json:"member"`
 	// Time is the owner's wall time when the change was staged.
 	Time eventloop.WallTime `json:"time"`
+	// ClockReading, in a leave, is the owner's at that time.
+	ClockReading storeclock.Reading `json:"clock,omitzero"`
 	// LogTime is that of the header with which it was committed. An older program writes none, and Time stands in for it.
 	LogTime eventloop.Time `json:"logTime,omitzero"`
 	// LastDataIndex, in a leave, is that of the last data message for the member. It outlasts the messages.

@@ -32,6 +32,8 @@ type Removal struct {
 	LastInvitationVersion uint64 `json:"lastInvitation,omitzero"`
 	// MemberID is that of the latest member of Identity that was removed, or 0.
 	MemberID protocol.MemberID `json:"member,omitzero"`
+	// RefusedAttempt, if it is set, makes this the record of a join's refusal, which stops only its earlier attempts.
+	RefusedAttempt uint32 `json:"refusedAttempt,omitzero"`
 	// Result is set in a record with a RequestID and no Identity, which refuses nothing.
 	Result CallResult `json:"result,omitzero"`
 	// FormerJoins is likewise set in one such record of a room. It is immutable.
@@ -176,6 +178,7 @@ func (r Removal) hasSameKey(other Removal) bool { return compareRemovals(r, othe
 func (r Removal) mergeTimes(other Removal) Removal {
 	r.LastIssueMillis, r.Expiry = max(r.LastIssueMillis, other.LastIssueMillis), max(r.Expiry, other.Expiry)
 	r.LastInvitationVersion, r.MemberID = max(r.LastInvitationVersion, other.LastInvitationVersion), max(r.MemberID, other.MemberID)
+	r.RefusedAttempt = max(r.RefusedAttempt, other.RefusedAttempt)
 	if other.Result.Serial > r.Result.Serial {
 		r.Result = other.Result
 	}

@@ -112,7 +112,7 @@ func (w *Writer) StageUpdate(record Record) {
 // StageLeave removes a member, if it is in Staged.
 func (w *Writer) StageLeave(id protocol.MemberID, reason protocol.LeaveReason) {
 	if record := w.Staged.GetMember(id); record != nil {
-		w.stageChange(Change{Kind: protocol.ChangeLeave, Record: *record, Reason: reason})
+		w.stageChange(Change{Kind: protocol.ChangeLeave, Record: *record, Reason: reason, ClockReading: w.Clock.GetReading()})
 	}
 }
 

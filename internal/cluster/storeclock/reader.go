@@ -24,6 +24,7 @@ type Reader struct {
 	requestTime eventloop.Time
 	lowerBound  Time
 	lossCount   int
+	reading     Reading
 }
 
 // NewReader returns a Reader that has not started.
@@ -39,6 +40,7 @@ func (r *Reader) readClock() {
 	ReadTime(r.store, func(storedTime Time, err error) {
 		if err == nil && lossCount == r.lossCount {
 			r.storedTime, r.requestTime, r.lowerBound = storedTime, requestTime, storedTime
+			r.reading = NewReading(storedTime)
 		}
 		interval := readInterval
 		if r.requestTime == 0 {
@@ -49,7 +51,10 @@ func (r *Reader) readClock() {
 }
 
 // HandleLoss takes a loss of the store's data, which sets the clock back.
-func (r *Reader) HandleLoss() { r.lowerBound, r.lossCount = 0, r.lossCount+1 }
+func (r *Reader) HandleLoss() { r.lowerBound, r.reading, r.lossCount = 0, 0, r.lossCount+1 }
+
+// GetReading returns the result of the latest read.
+func (r *Reader) GetReading() Reading { return r.reading }
 
 // GetLowerBound returns a time that the clock has reached. A record has expired if its expiry is not above it.
 func (r *Reader) GetLowerBound() Time { return r.lowerBound }

@@ -29,6 +29,7 @@ const (
 	AdminGetCoverage
 	// AdminFindJoin fails with ErrorNotFound unless the room has accepted the join with Identity and RequestID,
 	// or the latest member of Identity in the present meeting has PreviousID and PreviousRequestID, and has timed out.
+	// The room then also refuses the attempts below Attempt.
 	AdminFindJoin
 	// AdminCancelJoin removes the member of the join with Identity and RequestID, if there is one, and refuses its later attempts.
 	AdminCancelJoin

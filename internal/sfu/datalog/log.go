@@ -139,7 +139,8 @@ func (l *Log) HasEchoAfter(sender protocol.MemberID, sequence uint32, index uint
 }
 
 // FindLastReceivedIndex returns the index of the last message of another sender for member that is committed or in
-// flight, or 0. During the load that is the room's last.
+// flight, or 0. During the load that is the room's last. A message of the server API that names member counts from its
+// acceptance, since its sender is told of a success although the member has left.
 func (l *Log) FindLastReceivedIndex(member protocol.MemberID) uint64 {
 	if !l.IsLoaded() {
 		return l.position.LastIndex
@@ -153,7 +154,7 @@ func (l *Log) FindLastReceivedIndex(member protocol.MemberID) uint64 {
 			}
 		}
 	}
-	return index
+	return max(index, l.findLastPendingServerIndex(member))
 }
 
 // Append accepts message, for the members up to lastMemberID. Its Sequence must exceed GetAcceptedSequence.

@@ -92,6 +92,9 @@ func (l *Log) extendRetention(now eventloop.Time, member protocol.MemberID, inde
 // ExpireByAge removes the messages that are older than Retention, and reports whether there were any.
 func (l *Log) ExpireByAge(now eventloop.Time) bool {
 	clock := l.getClock(now)
+	for len(l.expired.Requests) > 0 && clock-l.expired.Requests[0].Time > Retention {
+		l.expired.Requests = l.expired.Requests[1:]
+	}
 	return l.expireWhile(now, func(oldest *record) bool {
 		return clock-oldest.commitTime > Retention && clock >= l.retention.endTime
 	})
@@ -114,6 +117,9 @@ func (l *Log) expireWhile(now eventloop.Time, isExpired func(oldest *record) boo
 		l.retention.unprunedBytes += oldest.byteCount
 		l.retainedBytes -= oldest.byteCount
 		l.expired.addRecord(oldest)
+		if oldest.Data.RequestID != "" && l.getClock(now)-oldest.commitTime <= Retention {
+			l.expired.Requests = append(l.expired.Requests, expiredRequest{oldest.Data.RequestID, oldest.commitTime})
+		}
 		*oldest = record{}
 		l.records, hasExpired = l.records[1:], true
 	}

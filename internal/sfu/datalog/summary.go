@@ -18,6 +18,8 @@ type summary struct {
 	Members    map[protocol.MemberID]memberMark `json:"members,omitempty"`
 	// LastAffectedID, in a loss, exempts the later members unless it is 0. LastMemberID cannot, since it must never fall.
 	LastAffectedID protocol.MemberID `json:"lastAffected,omitzero"`
+	// Requests is only in the summary of the expired messages, oldest first.
+	Requests []expiredRequest `json:"requests,omitempty"`
 }
 
 // broadcastMark has From 0 for messages of which nothing is known.

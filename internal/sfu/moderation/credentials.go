@@ -47,7 +47,7 @@ func findMembership(writer *roster.Writer, id protocol.MemberID, leave func() *r
 	}
 	change := leave()
 	if change == nil || change.Reason == protocol.LeaveRemoved || change.Reason == protocol.LeaveRoomEnded ||
-		change.GetAge(now) >= roster.Retention || change.Version <= writer.GetEndVersion() || writer.IsTokenRevoked(&change.Record) {
+		change.GetAge(now, writer.Clock.GetReading()) >= roster.Retention || change.Version <= writer.GetEndVersion() || writer.IsTokenRevoked(&change.Record) {
 		return membership{}
 	}
 	return membership{&change.Record, change.Version, change.Reason}

@@ -97,9 +97,14 @@ func (r *Room) admitJoin(a *attachment, refusal *protocol.Error) (section int, i
 		a.Refuse(protocol.NewLeftError(former.ID, former.Reason))
 		return 0, false
 	}
+	if attempt := r.writer.GetRefusedAttempt(request.Identity, request.RequestID); a.Request.Attempt < attempt {
+		a.Refuse(newStaleAttemptError(a.Request.Attempt, attempt))
+		return 0, false
+	}
 	if refusal != nil {
 		// A later owner may have unlocked the room. The key is no identity, so a refused client cannot use up a member's rate.
 		if a.chargeUnits("\xff"+request.Identity, wire.CostlyUnits) {
+			r.writer.StageJoinRefusal(request.Identity, request.RequestID, a.Request.Attempt)
 			r.writer.StageHeader()
 			r.writer.RunAfterCommit(func() { a.Refuse(refusal) })
 		}
@@ -150,5 +155,6 @@ func (r *Room) findJoin(request *wire.AdminRequest, reply func(wire.AdminReply))
 		reply(wire.AdminReply{})
 		return
 	}
+	r.writer.StageJoinRefusal(request.Identity, request.RequestID, request.Attempt)
 	r.replyAfterCommit(wire.AdminReply{Error: &protocol.Error{Code: protocol.ErrorNotFound, Message: "the room has not accepted this join"}}, reply)
 }

@@ -21,12 +21,17 @@ func (r *Room) sendServerData(request *wire.AdminRequest, reply func(wire.AdminR
 	log := r.data.log
 	isAppended, isKnown := log.FindServerMessage(request.Data.RequestID, request.DataIndex)
 	if request.HasIdempotencyKey && !isAppended {
-		// A key counts only while the log retains its message.
+		// A key counts only for datalog.Retention.
 		isAppended, _ = log.FindServerMessage(request.Data.RequestID, 0)
 	}
 	if !isKnown && !isAppended {
 		r.replyAfterCommit(wire.AdminReply{Error: protocol.NewUnavailableError(
 			"the room's data log has a gap since the request began; the message may have been delivered")}, reply)
+		return
+	}
+	if !isAppended && r.writer.Staged.FindIdentity(request.Identity) != r.writer.Committed.FindIdentity(request.Identity) {
+		// The message would follow the staged leave of its recipient, or precede the join.
+		r.writer.RunAfterCommit(func() { r.sendServerData(request, reply) })
 		return
 	}
 	if !isAppended {
