@@ -66,6 +66,8 @@ type Gateway struct {
 	// unlinked holds the addresses that wait for their first heartbeat, and dialCount counts those of this tick.
 	unlinked  []string
 	dialCount int
+	// isMarkingLostNode is set while a write of markLostNode is in flight.
+	isMarkingLostNode bool
 	// idempotencyKey is set during RunWithIdempotencyKey.
 	idempotencyKey string
 	// lastID numbers connections, links, attachments and admin calls. It starts

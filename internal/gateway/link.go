@@ -52,6 +52,8 @@ type nodeLink struct {
 	// pendingCount is the participants sent to the node that its Load does not show yet.
 	pendingCount    int
 	unregisterCount int
+	// hasLossMark means that this gateway has written registry.Node.IsLost since the node's latest reply.
+	hasLossMark bool
 	// roomVersions holds the roster versions of the rooms that the node owned at its latest reply.
 	roomVersions map[string]uint64
 	// snapshots holds, by room, those to which the node's later messages may refer.
@@ -124,6 +126,7 @@ func (g *Gateway) checkLinks() {
 			link.removeIfDead()
 		}
 	}
+	g.markLostNode()
 }
 
 // chooseNode returns the one of links that should locate or own a room with sizeHint, or nil.
@@ -160,7 +163,7 @@ func (l *nodeLink) handleReply(reply *wire.HeartbeatReply) {
 	if reply.BrokenLinkID == l.peer.LinkID || hasRestarted {
 		l.resetID()
 	}
-	l.incarnation, l.pendingCount, l.unregisterCount = reply.Incarnation, 0, 0
+	l.incarnation, l.pendingCount, l.unregisterCount, l.hasLossMark = reply.Incarnation, 0, 0, false
 	l.dataDemand = reply.DataDemand
 	l.compareDataKeys(reply.DataKeyDigest)
 	l.handleRoomVersions(reply.RoomVersions)

@@ -27,8 +27,8 @@ type registryPoll struct {
 	// isActive is false once the wait has ended.
 	isActive func() bool
 	logTime  eventloop.Time
-	// skipsInactive means that it awaits only the nodes that are listed.
-	skipsInactive bool
+	// isExempt, if it is set, selects the nodes whose reports are not needed.
+	isExempt func(*registry.Node) bool
 	// records is from the latest read of the registry.
 	records []*registry.Node
 }
@@ -91,7 +91,7 @@ func (p *registryPoll) pollRegistry(hasRegistry func() bool, endWait func(done f
 
 func (p *registryPoll) listMissingNodes() []*registry.Node {
 	return slices.DeleteFunc(ListMissingNodes(p.records, p.id), func(node *registry.Node) bool {
-		return p.skipsInactive && node.State == registry.StateInactive
+		return p.isExempt != nil && p.isExempt(node)
 	})
 }
 

@@ -1,5 +1,10 @@
 package generation
 
+import (
+	"github.com/curvato/steadycall/internal/cluster/registry"
+	"github.com/curvato/steadycall/internal/cluster/roster"
+)
+
 // A restart of the whole store changes its ID if it may hide a rollback of every disk. It is verified once Record.StoreID is the store's again.
 //
 // A process that knows a revision from before the restart verifies it at once, or finds the loss. A process that knows none
@@ -10,6 +15,39 @@ package generation
 type restartWait struct {
 	registryPoll
 	storeID uint64
+	// holders has the address of each node that a stored header names. It is nil until a gateway has read them all.
+	holders    map[string]bool
+	isScanning bool
+}
+
+// isLostWithoutRooms reports whether the stored state shows node as drained or lost, and as dropped from every room. It can
+// have changed a room only after a later claim. So can a node that has first registered later, which nobody can await.
+func (w *restartWait) isLostWithoutRooms(node *registry.Node) bool {
+	if node.State != registry.StateInactive && !node.IsLost {
+		return false
+	}
+	if !w.isScanning && w.guard.config.Reporter == nil {
+		w.isScanning = true
+		w.repeatUntilSuccess(w.readHolders, func() {})
+	}
+	return w.holders != nil && !w.holders[node.Address]
+}
+
+// readHolders needs no snapshot, since no header changes before the restart is verified.
+func (w *restartWait) readHolders(done func(error)) {
+	holders := map[string]bool{}
+	roster.ScanHeaders(w.guard.GetUnguarded(), func(headers []roster.Header) {
+		for _, header := range headers {
+			for _, grant := range header.ListHolders() {
+				holders[grant.Address] = true
+			}
+		}
+	}, func(err error) {
+		if err == nil {
+			w.holders = holders
+		}
+		done(err)
+	})
 }
 
 // updateRestartWait starts or ends the wait. The reports to a waiting generation use the same field, and go first.
@@ -21,9 +59,7 @@ func (g *Guard) updateRestartWait() {
 	case g.restartWait == nil || g.restartWait.storeID != storeID:
 		w := &restartWait{storeID: storeID}
 		w.registryPoll = g.newRegistryPoll("restart-"+FormatID(storeID), func() bool { return g.restartWait == w })
-		// A node that the stored state shows as drained or lost gets no room until it registers again. So it is no better
-		// a witness than one that has first registered after that state, which nobody can await.
-		w.skipsInactive, g.restartWait = true, w
+		w.isExempt, g.restartWait = w.isLostWithoutRooms, w
 		if reporter := g.config.Reporter; reporter != nil {
 			w.repeatUntilSuccess(func(done func(error)) {
 				// A late write must not replace the node's report to a later generation.

@@ -35,6 +35,8 @@ type Node struct {
 	Incarnation uint64          `json:"incarnation"`
 	Candidates  []ice.Candidate `json:"candidates"`
 	State       State           `json:"state,omitzero"`
+	// IsLost means that a gateway has not heard the node for seconds. A node that runs writes its record again.
+	IsLost bool `json:"lost,omitzero"`
 	// HasRingKey means that the record has a copy under its ring key. An older program writes none.
 	HasRingKey bool `json:"ringKey"`
 	// Generation is the latest waiting one to which the process has reported its copies of rooms, or a restart of the store.
@@ -64,6 +66,13 @@ func (n *Node) GetProcess() Process { return Process{n.Address, n.Incarnation} }
 // NewDeactivationTransaction returns the transaction that gives node StateInactive, unless its record has changed.
 func NewDeactivationTransaction(node *Node) store.Transaction {
 	return node.newStateTransaction(StateInactive)
+}
+
+// NewLossTransaction returns the transaction that sets IsLost of node, unless its record has changed.
+func NewLossTransaction(node *Node) store.Transaction {
+	marked := *node
+	marked.IsLost = true
+	return store.Transaction{If: []store.Condition{node.version}, Then: marked.listPuts()}
 }
 
 func (n Node) newStateTransaction(state State) store.Transaction {

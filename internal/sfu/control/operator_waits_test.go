@@ -36,6 +36,60 @@ func TestPowerLossAwaitsNoNodeThatWasLostLongBefore(t *testing.T) {
 	c.WaitUntil(time.Minute, "a join succeeds", c.NewClient(room).Start().IsConfirmed)
 }
 
+func TestPowerLossAwaitsNoNodeThatWasJustLostAndDropped(t *testing.T) {
+	t.Parallel()
+	for rank := range 3 {
+		c := controltest.New(t, controltest.Options{})
+		clients := c.StartRoom(room, 2)
+		lost := slices.Concat(c.ListOwners(room), c.ListStandbys(room))[rank]
+		lost.Kill()
+		c.AddNode()
+		c.Loop.RunFor(4 * time.Second)
+		restartStore(c, c.Database, slices.DeleteFunc(slices.Concat(c.Nodes, c.Gateways), func(p *process) bool { return p == lost })...)
+		c.WaitUntil(2*time.Second, "a join succeeds", c.NewClient("other").Start().IsConfirmed)
+		c.Loop.RunFor(5 * time.Second)
+		checkRoomWorks(t, c, clients)
+	}
+}
+
+// No other node can adopt the room, so the owner keeps it while it counts as lost, and commits without a claim afterwards.
+func TestRestartAwaitsALostNodeThatStillOwnsARoom(t *testing.T) {
+	t.Parallel()
+	for _, silence := range []time.Duration{5 * time.Second, 70 * time.Second} {
+		c := controltest.New(t, controltest.Options{NodeCount: 1})
+		member, owner := c.NewClient(room).Start(), c.Nodes[0]
+		c.WaitUntil(5*time.Second, "both members join", c.NewClient(room).Start().IsConfirmed)
+		owner.SetPaused(true)
+		c.Loop.RunFor(silence)
+		image := c.Database.Clone()
+		owner.SetPaused(false)
+		c.Loop.RunFor(5 * time.Second)
+		checkOperationCode(t, c, "remove", member, "")
+		owner.SetPaused(true)
+		restartStore(c, image, c.Gateways...)
+		c.AddNode()
+		newcomer := c.NewClient(room).Start()
+		c.Loop.RunFor(20 * time.Second)
+		checkRequestsWait(t, c, owner, newcomer)
+	}
+}
+
+func TestRestartAwaitsANodeThatHasReturnedFromItsSilence(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{})
+	c.Loop.RunFor(2 * time.Second)
+	returned := c.Nodes[0]
+	for _, isPaused := range []bool{true, false} {
+		returned.SetPaused(isPaused)
+		c.Loop.RunFor(5 * time.Second)
+	}
+	returned.SetPaused(true)
+	restartStore(c, c.Database, slices.Concat(c.Nodes[1:], c.Gateways)...)
+	newcomer := c.NewClient(room).Start()
+	c.Loop.RunFor(20 * time.Second)
+	checkRequestsWait(t, c, returned, newcomer)
+}
+
 // That is the last node of a rolling restart after every store member has moved.
 func TestNodeWithoutTheStoreDrainsToPeersThatHaveRestarted(t *testing.T) {
 	t.Parallel()

@@ -41,9 +41,10 @@ func (n *Node) handleRegistryChange([]*registry.Node) {
 	}
 }
 
-// registerSelf writes the node's record whenever the registry lacks it.
+// registerSelf writes the node's record whenever the registry lacks it, or shows it as lost.
 func (n *Node) registerSelf() {
-	if n.isRegistering || n.isExiting || n.isRegistered() || !n.moves.NeedsRegistration() {
+	isCurrent := n.isRegistered() && !n.registry.GetNode(n.self.Address).IsLost
+	if n.isRegistering || n.isExiting || isCurrent || !n.moves.NeedsRegistration() {
 		return
 	}
 	n.isRegistering = true
