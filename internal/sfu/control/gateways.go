@@ -26,6 +26,8 @@ func (n *Node) handleHeartbeat(address string, heartbeat *wire.Heartbeat, replyP
 		if link.IsBroken() {
 			reply.BrokenLinkID = heartbeat.LinkID
 		}
+	} else {
+		n.recordUnlistedPeer(address)
 	}
 	n.workers.RunIfResponsive(address, func() {
 		reply.Load, reply.SlotDelay = n.getLoad(), n.gateways.GetSlotDelay(address, n.self.Incarnation)

@@ -133,6 +133,8 @@ type Node struct {
 	gatewayTime eventloop.RunningTime
 	// hasRegistered means that the store has had the record of self. Before that, the node claims no room.
 	isRegistering, hasRegistered bool
+	// unlistedPeers holds, by address, the latest heartbeat of nodes that have registered since the store failed.
+	unlistedPeers sorted.Map[string, unlistedPeer]
 	// isExiting means that the node has announced its exit.
 	isExiting bool
 	takeovers takeoverLog

@@ -1,12 +1,12 @@
 package control_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 )
 
@@ -93,7 +93,6 @@ func TestRestartAwaitsANodeThatHasReturnedFromItsSilence(t *testing.T) {
 // That is the last node of a rolling restart after every store member has moved.
 func TestNodeWithoutTheStoreDrainsToPeersThatHaveRestarted(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Mark(t, "a node without the store has a frozen registry, and appoints no peer that has restarted since")
 	c := controltest.New(t, controltest.Options{})
 	clients := c.StartRoom(room, 2)
 	for _, node := range c.Nodes {
@@ -107,6 +106,37 @@ func TestNodeWithoutTheStoreDrainsToPeersThatHaveRestarted(t *testing.T) {
 	}
 	c.Loop.RunFor(5 * time.Second)
 	checkSessionCount(t, clients, 1)
+}
+
+func TestRollingRestartAfterAMoveOfTheStoreKeepsEverySession(t *testing.T) {
+	t.Parallel()
+	for _, ranks := range [][]int{{0, 1, 2}, {1, 0, 2}, {1, 2, 0}, {2, 1, 0}} {
+		for _, interval := range []time.Duration{3 * time.Second, time.Minute} {
+			for _, hasNewAddress := range []bool{false, true} {
+				t.Run(fmt.Sprintf("ranks %v, interval %s, hasNewAddress %t", ranks, interval, hasNewAddress), func(t *testing.T) {
+					t.Parallel()
+					c := controltest.New(t, controltest.Options{})
+					clients := c.StartRoom(room, 2)
+					holders := append(c.ListOwners(room), c.ListStandbys(room)...)
+					for _, node := range holders {
+						node.IsStoreBlocked = true
+					}
+					for _, rank := range ranks {
+						node := holders[rank]
+						if stopNodes(c, node); hasNewAddress {
+							c.AddNode()
+						} else {
+							node.IsStoreBlocked = false
+							node.Restart()
+						}
+						c.Loop.RunFor(interval)
+					}
+					checkRoomWorks(t, c, clients)
+					checkSessionCount(t, clients, 1)
+				})
+			}
+		}
+	}
 }
 
 func TestRefusedUndatedTokensAreCounted(t *testing.T) {

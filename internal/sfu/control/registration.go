@@ -2,11 +2,13 @@ package control
 
 import (
 	"errors"
+	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/generation"
 	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sfu/replication"
 )
 
@@ -61,4 +63,31 @@ func (n *Node) registerSelf() {
 			n.registerSelf()
 		})
 	})
+}
+
+// A node without the store learns of a new peer only from its heartbeats. It watches up to maxUnlistedPeerCount
+// of those, each until unlistedPeerTimeout after its latest, to find one that reaches the store.
+const maxUnlistedPeerCount, unlistedPeerTimeout = 4, 3 * time.Second
+
+type unlistedPeer struct {
+	address       string
+	heartbeatTime eventloop.Time
+}
+
+func (n *Node) recordUnlistedPeer(address string) {
+	hasCapacity := n.unlistedPeers.GetCount() < maxUnlistedPeerCount || n.unlistedPeers.Get(address).address != ""
+	if hasCapacity && n.store.IsFailing() && n.registry.GetNode(address) == nil {
+		n.unlistedPeers.Put(address, unlistedPeer{address, n.loop.Now()})
+	}
+}
+
+func (n *Node) listUnlistedPeers() (addresses []string) {
+	for _, peer := range n.unlistedPeers.ListValues() {
+		if n.loop.Now().Sub(peer.heartbeatTime) > unlistedPeerTimeout {
+			n.unlistedPeers.Delete(peer.address)
+		} else {
+			addresses = append(addresses, peer.address)
+		}
+	}
+	return addresses
 }

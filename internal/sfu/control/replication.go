@@ -41,6 +41,7 @@ func (n *Node) updateWatches() {
 	for watch := range n.ownerWatches.IterateValues() {
 		duties.Owners = append(duties.Owners, watch.peer.Address)
 	}
+	duties.UnlistedPeers = n.listUnlistedPeers()
 	n.peers.UpdateWatches(duties)
 }
 

@@ -124,7 +124,7 @@ func (p *Planner) shedRoom() {
 	}
 }
 
-// giveUpRooms moves the rooms of an isolated node, which can commit no join or leave.
+// giveUpRooms moves the rooms of an isolated node, which commits only through a peer.
 func (p *Planner) giveUpRooms() {
 	isOverdue := p.Store.GetIsolationAge() > abandonTimeout && !p.IsRefuted(wire.FaultStore)
 	for _, r := range p.rooms.ListValues() {

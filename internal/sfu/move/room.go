@@ -137,7 +137,7 @@ func (r *Room) Advance() {
 		return
 	}
 	link := r.chooseCurrentTarget(age)
-	// An isolated node cannot complete an appointment.
+	// An isolated node may be unable to complete an appointment.
 	if link == nil || (r.Standbys.IsAppointing() || r.Standbys.IsAwaitingFirst()) && !r.planner.Store.IsIsolated() {
 		return
 	}

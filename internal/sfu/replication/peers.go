@@ -99,6 +99,8 @@ type Duties struct {
 	IsOverloaded bool
 	// Owners are the addresses for which it stands by, and NextStandbys those that it would adopt in a takeover.
 	Owners, NextStandbys []string
+	// UnlistedPeers are nodes that the registry's copy lacks, and through which this node may reach the store.
+	UnlistedPeers []string
 	// SectionCounts holds, by region, the most further sections of any room whose roster the node writes.
 	SectionCounts map[string]int
 }
@@ -139,7 +141,7 @@ func (s *Peers) UpdateWatches(duties Duties) {
 		}
 	}
 	// A takeover must not wait for a connection to the next standby.
-	for _, address := range duties.NextStandbys {
+	for _, address := range slices.Concat(duties.NextStandbys, duties.UnlistedPeers) {
 		if intervals[address] == 0 {
 			intervals[address] = s.config.Monitor.Watch(address, idleHeartbeatInterval, 0).Interval
 		}

@@ -4,7 +4,7 @@
 // Invariants:
 //   - It never repeats a transaction, and reports a result only if the store has given it.
 //   - A node is isolated only while its transactions fail, and a peer has reached the store since they began to.
-//   - A transaction goes through a peer only while the node is isolated and the generation waits.
+//   - A transaction goes through a peer only while the node is isolated.
 package storeaccess
 
 import (
@@ -46,7 +46,7 @@ type Access struct {
 // New returns the Access of one process.
 func New(config Config) *Access {
 	s := &Access{monitor: config.Monitor, path: &storePath{Store: config.Store, config: &config}}
-	s.relay = newStoreRelay(s.path, func() bool { return s.IsOpen() })
+	s.relay = newStoreRelay(s.path)
 	guardConfig := config.Config
 	guardConfig.Store = s.relay
 	s.Guard = generation.NewGuard(guardConfig)
@@ -112,7 +112,10 @@ func (s *Access) GetIsolationAge() time.Duration {
 }
 
 // CheckIsolation probes a store that has failed, and compares the result with the peers'.
-func (s *Access) CheckIsolation() { s.path.checkIsolation() }
+func (s *Access) CheckIsolation() {
+	s.path.checkIsolation()
+	s.relay.pollWatchesIfDue()
+}
 
 // ReportLoad sets the fields of load that describe the store.
 func (s *Access) ReportLoad(load *wire.Load) { s.path.reportLoad(load) }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // relayTimeout covers the peer's own deadline and a distant round trip.
@@ -14,27 +15,26 @@ const relayTimeout = 2 * time.Second
 
 var errRelay = fmt.Errorf("%w: the peer that relays it has no result", store.ErrUnknownOutcome)
 
-// storeRelay lets a node that alone cannot reach the store report to a generation through a peer. All joins wait for
-// that report.
+// storeRelay lets an isolated node use the store through a peer. It needs that to appoint the standbys that take its rooms,
+// and to report to a generation.
 type storeRelay struct {
 	*storePath
-	// isOpen reports whether the generation is open.
-	isOpen func() bool
 	lastID uint64
 	// pending holds the callbacks by the ID of their requests.
 	pending map[uint64]func(store.Result, error)
+	watches []*relayedWatch
+	// pollTime is when the watches are next read, if the node is isolated.
+	pollTime eventloop.Time
 }
 
-func newStoreRelay(path *storePath, isOpen func() bool) *storeRelay {
+func newStoreRelay(path *storePath) *storeRelay {
 	// A reply to an earlier process at this address must match no request.
-	return &storeRelay{
-		storePath: path, isOpen: isOpen, lastID: path.config.Seed, pending: map[uint64]func(store.Result, error){},
-	}
+	return &storeRelay{storePath: path, lastID: path.config.Seed, pending: map[uint64]func(store.Result, error){}}
 }
 
 func (r *storeRelay) Execute(transaction store.Transaction, done func(store.Result, error)) {
 	config, index := r.config, -1
-	if r.isIsolated && !r.isOpen() {
+	if r.isIsolated {
 		index = slices.IndexFunc(config.Monitor.ListPeers(), r.hasReachedStore)
 	}
 	if index < 0 {

@@ -152,14 +152,31 @@ func (i *instance) Execute(transaction store.Transaction, done func(store.Result
 	})
 }
 
-// Watch implements store.Store. A new watch gets its snapshot only while the store is up.
+// Watch implements store.Store. A new watch gets its snapshot only while the store is up. One
+// that has missed an event because of IsStoreBlocked starts again after the repair.
 func (i *instance) Watch(prefix string, handle func(store.WatchEvent)) (cancel func()) {
-	cluster := i.process.cluster
-	if !cluster.IsStoreDown {
-		return cluster.Database.Watch(prefix, func(event store.WatchEvent) { i.post(func() { handle(event) }) })
+	p, cancelCurrent, isCancelled, hasMissedEvent := i.process, func() {}, false, false
+	var start func()
+	start = func() {
+		switch cancelCurrent(); {
+		case isCancelled:
+		case p.cluster.IsStoreDown || p.IsStoreBlocked:
+			cancelCurrent = i.loop.RunAfter(roster.RetryInterval, start).Stop
+		default:
+			hasMissedEvent = false
+			cancelCurrent = p.cluster.Database.Watch(prefix, func(event store.WatchEvent) {
+				if !p.IsStoreBlocked && !hasMissedEvent {
+					i.post(func() { handle(event) })
+				} else if !hasMissedEvent {
+					hasMissedEvent = true
+					i.post(start)
+				}
+			})
+		}
 	}
-	var cancelLater func()
-	timer := i.loop.RunAfter(roster.RetryInterval, func() { cancelLater = i.Watch(prefix, handle) })
-	cancelLater = timer.Stop
-	return func() { cancelLater() }
+	start()
+	return func() {
+		isCancelled = true
+		cancelCurrent()
+	}
 }

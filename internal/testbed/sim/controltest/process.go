@@ -40,7 +40,7 @@ type Process struct {
 	MediaLoss float64
 	// BlockedClients do not reach the node.
 	BlockedClients []*Client
-	// IsStoreBlocked makes the process's transactions time out without effect.
+	// IsStoreBlocked makes the process's transactions time out without effect, and stops its watches.
 	IsStoreBlocked bool
 	// HasNoWebhooks applies from a node's next start. It then records no webhook progress.
 	HasNoWebhooks bool
