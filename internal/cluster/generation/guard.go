@@ -264,6 +264,8 @@ func (g *Guard) probeStore() {
 			g.writeRecord(observed.Record, next)
 		} else if stored := observed.Record; stored.isOutdated && g.tracker.IsCurrent() {
 			g.writeRecord(stored, stored)
+		} else if next, isNeeded := g.planEarlierCreation(stored); isNeeded {
+			g.writeRecord(stored, next)
 		} else if stored.ID == "" && g.tracker.GetWitness().ID == "" {
 			g.writeFirstRecord()
 		} else {
@@ -318,6 +320,14 @@ func (g *Guard) writeFirstRecord() {
 			g.writeRecord(Record{}, Record{ID: g.newID(), StoreID: storeID, IsInitial: !isLoss, IsWaiting: isLoss, MinIssueMillis: nowMillis})
 		}
 	})
+}
+
+// planEarlierCreation corrects a first installation that a node has dated in a gateway's future. Only the gateways'
+// clocks have to agree with the tokens' issuer.
+func (g *Guard) planEarlierCreation(stored Record) (next Record, isNeeded bool) {
+	next = stored
+	next.MinIssueMillis = g.config.Loop.GetWallTime().ToStandard().UnixMilli()
+	return next, g.config.Reporter == nil && stored.IsInitial && g.tracker.IsCurrent() && stored.MinIssueMillis > next.MinIssueMillis
 }
 
 // findData reads prefixes in turn, until one has a key.

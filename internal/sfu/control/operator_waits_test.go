@@ -8,6 +8,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
+	"github.com/curvato/steadycall/protocol"
 )
 
 func TestOrderlyStopNeedsNoOperatorIfTheStoreExitsFirst(t *testing.T) {
@@ -155,4 +156,44 @@ func TestRefusedUndatedTokensAreCounted(t *testing.T) {
 			t.Fatalf("UndatedTokenCount is %d, expected %d", actual, expected)
 		}
 	}
+}
+
+func TestResumeAfterARestoreIsRepeatedIfTheGatewaysStartLate(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{})
+	member := c.StartRoom(room, 1)[0]
+	restartWithStore(c, saveBackup(t, c))
+	for _, gateway := range c.Gateways {
+		gateway.Kill()
+	}
+	c.WaitUntil(3*time.Minute, "a node adopts the room", func() bool { return len(c.ListOwners(room)) > 0 })
+	c.Loop.RunFor(20 * time.Second)
+	for _, gateway := range c.Gateways {
+		gateway.Restart()
+	}
+	c.WaitUntil(5*time.Second, "the resume is refused", func() bool {
+		return slices.ContainsFunc(member.Errors, func(err protocol.Error) bool { return err.Code == protocol.ErrorTokenExpired })
+	})
+	if last := member.Errors[len(member.Errors)-1]; last.RetryAfterMillis == 0 {
+		t.Fatalf("the first refusal is %+v, expected RetryAfterMillis", last)
+	}
+	c.AcceptEarlierTokens()
+	c.WaitUntil(2*time.Second, "the backup's member resumes", member.IsConfirmed)
+}
+
+func TestFirstInstallationIsNotDatedByANodesFastClock(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{NodeCount: 1})
+	earlierToken := c.SignToken(protocol.AccessClaims{Room: room, Identity: "ada"})
+	for _, p := range slices.Concat(c.Nodes, c.Gateways) {
+		p.Kill()
+	}
+	c.Database.Restore(memstore.New())
+	c.Nodes[0].StepClock(time.Hour)
+	for _, p := range slices.Concat(c.Nodes, c.Gateways) {
+		p.Restart()
+		c.Loop.RunFor(2 * time.Second)
+	}
+	c.WaitUntil(2*time.Second, "a new token joins", c.NewClient(room).Start().IsConfirmed)
+	checkTokenIsRefused(t, c, earlierToken, protocol.ErrorTokenExpired)
 }

@@ -5,12 +5,34 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/schema"
+	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/cluster/store/memstore"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 	"github.com/curvato/steadycall/protocol"
 )
 
 func TestRestoreRevivesNoRecording(t *testing.T) {
 	t.Parallel()
+	checkRestoreRevivesNoRecording(t, func(*memstore.Database) {})
+}
+
+func TestRestoreRevivesNoRecordingOfAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	checkRestoreRevivesNoRecording(t, func(image *memstore.Database) {
+		key := schema.GetHeaderKey(room)
+		stored := image.Apply(store.Transaction{Then: []store.Operation{{Kind: store.Get, Key: key}}}).Entries[0][0]
+		header, format, err := schema.DecodeWithFormat[roster.Header](stored)
+		if err != nil || header.Meeting.RecordingVersion == 0 {
+			t.Fatalf("the header is %+v with error %v, expected a recording", header, err)
+		}
+		header.Meeting.RecordingVersion = 0
+		image.Apply(store.Transaction{Then: []store.Operation{{Kind: store.Put, Key: key, Value: schema.Encode(format, header)}}})
+	})
+}
+
+func checkRestoreRevivesNoRecording(t *testing.T, changeImage func(*memstore.Database)) {
 	c := controltest.New(t, controltest.Options{})
 	member := c.StartRoom(room, 1)[0]
 	runCommand := func(action protocol.CommandAction) {
@@ -36,6 +58,7 @@ func TestRestoreRevivesNoRecording(t *testing.T) {
 	}
 	startRecording()
 	image := saveBackup(t, c)
+	changeImage(image)
 	runCommand(protocol.ActionStopRecording)
 	checkRecording(false)
 	restartWithBackup(c, image)

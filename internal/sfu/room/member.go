@@ -67,6 +67,8 @@ type Member struct {
 	hasJoinedThisOwner bool
 	// needsNewToken means that its join was staged before a loss of the store, which voids its token, and has committed after it.
 	needsNewToken bool
+	// firstRefusalTime is when this owner first refused its resume because of a restore, or 0.
+	firstRefusalTime eventloop.Time
 	// hasRecordingNotice means that its client has acknowledged a recorder's entry, and that the room has had one since.
 	hasRecordingNotice bool
 }

@@ -53,9 +53,10 @@ func (r *Room) isRecordingDismissed() bool {
 
 // stopRestoredRecording stops a recording from a backup, since a host may have stopped it afterwards.
 func (r *Room) stopRestoredRecording() {
-	startVersion := r.writer.Staged.GetMeeting().RecordingVersion
+	id, _ := r.findRecorder()
+	// An earlier release stored only the recorder's entry, whose ID is the version of its join.
+	startVersion := cmp.Or(r.writer.Staged.GetMeeting().RecordingVersion, uint64(id))
 	if startVersion != 0 && startVersion <= r.writer.GetHeader().LostVersions.After && r.service.config.GetGeneration().IsRestored && !r.isFollower() {
-		id, _ := r.findRecorder()
 		r.stageRecordingEnd(id, roster.CommandID{})
 	}
 }

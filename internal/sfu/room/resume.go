@@ -20,8 +20,8 @@ const (
 	// For claimReusePeriod, the commit of a claim also serves the connections that an earlier
 	// owner has confirmed. Otherwise each takeover would cost the store a second transaction.
 	claimReusePeriod = time.Second
-	// For restoreRetryPeriod after the claim, the members of a restored backup may retry, in case an operator accepts
-	// their tokens. A longer one shows them an outdated roster for longer.
+	// For restoreRetryPeriod after its first refusal, a member of a restored backup may retry, in case an operator
+	// accepts its token. A longer one shows it an outdated roster for longer.
 	restoreRetryPeriod = 15 * time.Second
 	// maxResumesPerCommit fit in one transaction beside a few changes, and bound the work that follows it.
 	maxResumesPerCommit = 100
@@ -80,7 +80,11 @@ func (m *Member) checkGeneration(request *wire.Attach) *protocol.Error {
 	// A further loss of the store starts a generation that does not know of the restore.
 	current.IsRestored = current.IsRestored || m.state.IsFromBackup
 	refusal := current.CheckResume(m.state.Record.Token)
-	if refusal != nil && m.room.loop.Now().Sub(m.room.resumes.claimTime) < restoreRetryPeriod {
+	if refusal == nil {
+		return nil
+	}
+	now := m.room.loop.Now()
+	if m.firstRefusalTime = cmp.Or(m.firstRefusalTime, now); now.Sub(m.firstRefusalTime) < restoreRetryPeriod {
 		refusal.RetryAfterMillis = time.Second.Milliseconds()
 	}
 	return refusal
