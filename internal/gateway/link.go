@@ -52,7 +52,7 @@ type nodeLink struct {
 	// pendingCount is the participants sent to the node that its Load does not show yet.
 	pendingCount    int
 	unregisterCount int
-	// hasLossMark means that this gateway has written registry.Node.IsLost since the node's latest reply.
+	// hasLossMark means that some gateway has written registry.Node.IsLost since the node's latest reply.
 	hasLossMark bool
 	// roomVersions holds the roster versions of the rooms that the node owned at its latest reply.
 	roomVersions map[string]uint64
@@ -98,6 +98,7 @@ func (g *Gateway) handleRegistryChange(updated []*registry.Node) {
 	}
 	g.indexLinks()
 	for _, node := range updated {
+		g.observeLossMark(node)
 		if link := g.links.Get(node.Address); link == nil {
 			g.unlinked = append(g.unlinked, node.Address)
 		} else if link.peer.IsClosed && link.incarnation != node.Incarnation {

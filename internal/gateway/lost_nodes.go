@@ -28,7 +28,14 @@ func (g *Gateway) markLostNode() {
 	})
 }
 
-// needsLossMark holds once in each silence. A node that only this gateway cannot reach removes the mark.
+// observeLossMark keeps the gateways from marking in turn a node that none of them reaches, and that removes each mark.
+func (g *Gateway) observeLossMark(node *registry.Node) {
+	if link := g.links.Get(node.Address); link != nil && node.IsLost {
+		link.hasLossMark = true
+	}
+}
+
+// needsLossMark holds once in each silence.
 func (l *nodeLink) needsLossMark() bool {
 	if !l.isDown || l.hasLossMark || l.peer.GetDelay() < lossMarkDelay {
 		return false
