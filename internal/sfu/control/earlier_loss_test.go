@@ -200,6 +200,7 @@ func cutOffStandbyWithMajority(c *cluster) (owner, first, witness *process) {
 	second := c.ListStandbys(room)[1]
 	witness = slices.DeleteFunc(listZone(c, second.Zone), func(node *process) bool { return node == second })[0]
 	owner, first = cutOffStandby(c, false)
+	witness.IsStoreBlocked = true
 	cutOff(c, []*process{first, witness, c.Gateways[0]}, false)
 	c.Loop.RunFor(10 * time.Second)
 	return owner, first, witness
@@ -214,6 +215,7 @@ func startPartiallyHealedRoom(t *testing.T) (c *cluster, member *client, owner, 
 	second = c.ListStandbys(room)[1]
 	owner, first, witness := cutOffStandbyWithMajority(c)
 	witness.SetBlockedPeers()
+	witness.IsStoreBlocked = false
 	cutOff(c, []*process{first, c.Gateways[0]}, false)
 	c.Loop.RunFor(5 * time.Second)
 	return c, clients[0], owner, first, second
