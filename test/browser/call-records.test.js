@@ -5,7 +5,10 @@ import { Call } from './harness/call.js';
 import { Cluster } from './harness/cluster.js';
 import { Link } from './harness/link.js';
 import { waitUntil } from './harness/process.js';
-import { assertCausedByStall, MAJOR_STALL } from './harness/stalls.js';
+import { measureStall } from './harness/stalls.js';
+
+/** A node that pauses for this long is rightly taken over. */
+const MIN_FAILURE_MS = 300;
 
 test('the status page finds a person, acts on them, and explains their call after its node has failed', async (context) => {
   const markupIdentity = '<img src=x> Zoë';
@@ -58,8 +61,10 @@ test('the status page finds a person, acts on them, and explains their call afte
     ['requested', true, 'udp', false],
     summary,
   );
-  if (record.takeovers > 1)
-    await assertCausedByStall(call.clients, MAJOR_STALL, `needless takeover: ${summary}`, startTime, endTime);
+  let pauseCount = 0;
+  for (let time = startTime; time < endTime; time += 1000)
+    if (measureStall(time - MIN_FAILURE_MS, time + 1000) >= MIN_FAILURE_MS) pauseCount++;
+  assert.ok(record.takeovers <= 1 + pauseCount, `needless takeover after ${pauseCount} stalls of the host: ${summary}`);
   for (const { lossRate } of [record.downlink, record.uplink]) assert.ok(lossRate > 0.03 && lossRate < 0.12, summary);
   assert.ok(record.rttMs >= 60 && record.videoStall !== null && record.client.videoStall !== null, summary);
 });

@@ -118,10 +118,8 @@ test('a call outlives its token', async (context) => {
       await waitUntil('the messages have arrived', async () => (await client.getEvents('dataReceived')).length >= 3);
       assert.deepEqual(await client.getEvents('dataReceived'), ['1', '2', '3']);
     }
-    const [startTime, endTime] = [faultTime + 1000, faultTime + 2000];
+    await call.assertVideoGaps(guest, 'peer/camera', faultTime + 1000, faultTime + 2000, 1000);
     await guest.waitForVideo('peer/camera');
-    if (!(await guest.getFrames('peer/camera', startTime)).some(({ time }) => time < endTime))
-      await call.assertDelayedByStall('no video has played during the failure', startTime, endTime);
     await call.assertUninterrupted();
   });
 
@@ -138,7 +136,7 @@ test('a call outlives its token', async (context) => {
     await cluster.waitForStandbys(call.room, 2);
     const [owner, ...standbys] = await cluster.waitForHolders(call.room, 2);
     let faultTime = 0;
-    await assertRejoinRequests(context, call.clients, 'packets', () => {
+    await assertRejoinRequests(context, call.clients, () => {
       [faultTime] = [owner, ...standbys].map((node) => cluster.failProcess(node, 'SIGKILL'));
     });
     for (const client of call.clients) {

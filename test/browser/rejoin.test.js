@@ -61,7 +61,7 @@ test('silent tabs ask to rejoin within 1 s of a hang, and keep their peer connec
 
   const nodes = cluster.processes.filter(({ role }) => role === 'sfu');
   try {
-    await assertRejoinRequests(context, call.clients, 'packets', () => {
+    await assertRejoinRequests(context, call.clients, () => {
       for (const { pid } of nodes) process.kill(pid, 'SIGSTOP');
     });
   } finally {
@@ -86,7 +86,7 @@ test('listeners ask to rejoin within 1 s if a takeover does not restore the spea
   await call.assertUninterrupted();
 
   const owner = await call.waitUntilProtected();
-  await assertRejoinRequests(context, listeners, 'speech', async () => {
+  await assertRejoinRequests(context, listeners, async () => {
     await link.setConditions({ loss: 1 });
     cluster.failProcess(owner, 'SIGKILL');
   });

@@ -7,7 +7,6 @@ import { Cluster } from './harness/cluster.js';
 import { pressWithControl } from './harness/keyboard.js';
 import { GREY_STEP, joinGreySenders } from './harness/grey-senders.js';
 import { waitUntil } from './harness/process.js';
-import { assertCausedByStall, MAJOR_STALL, MINOR_STALL } from './harness/stalls.js';
 
 const AUDIO_SLOT_COUNT = 3;
 /** More senders than audio slots, so that a new speaker's video changes its slot. */
@@ -103,11 +102,8 @@ test('a member', async (context) => {
         async () => (await bao.getEvents('dataReceived')).length >= texts.length,
       );
       assert.deepEqual(await bao.getEvents('dataReceived'), texts);
-      for (const { name, detail, time } of await ada.page.evaluate(() => probe.events)) {
-        if (name !== 'reconnecting') continue;
-        const threshold = detail === 'signalling-lost' ? MAJOR_STALL : MINOR_STALL;
-        await assertCausedByStall(call.clients, threshold, `ada reconnected after ${detail}`, time);
-      }
+      assert.ok(!(await ada.getEvents('reconnecting')).includes('signalling-lost'), await ada.describeState());
+      await call.assertNoNeedlessRejoin(ada);
     },
   );
 

@@ -44,7 +44,9 @@ test('gaps after the owner fails', async (context) => {
   }
   for (const client of call.clients) {
     const sessionCount = await client.page.evaluate(() => probe.connections.length - 1);
-    console.log(`${client.identity}: ${sessionCount} new sessions, reconnecting [${await client.getEvents('reconnecting')}]`);
+    console.log(
+      `${client.identity}: ${sessionCount} new sessions, reconnecting [${await client.getEvents('reconnecting')}]`,
+    );
     for (const signal of SIGNALS) {
       const gaps = samples.filter((sample) => sample.identity === client.identity && sample.signal === signal);
       const [audio, video] = [gaps.map(({ audioMs }) => audioMs), gaps.map(({ videoMs }) => videoMs)];

@@ -4,9 +4,8 @@
 /** @import { Cluster } from './cluster.js' */
 /** @typedef {{name: string, time: number, epoch: number}} Fault `epoch` is that of the failed owner. */
 import assert from 'node:assert/strict';
-import { setTimeout as sleep } from 'node:timers/promises';
 import { Client } from './client.js';
-import { assertCausedByStall, MAJOR_STALL, MINOR_STALL } from './stalls.js';
+import { assertWithinLimit, measureStall } from './stalls.js';
 
 /** Promise 3. */
 const MAX_AUDIO_GAP_MS = 1000;
@@ -23,8 +22,6 @@ const MIN_GAP_SHARE = 0.25;
 const MIN_EVIDENCE_LAG_MS = 500;
 /** How late a busy page may send a request after the gap that caused it. */
 const PAGE_DELAY_MS = 1000;
-/** After this time a takeover counts as failed, and the client may negotiate. */
-const TAKEOVER_TIMEOUT_MS = 15_000;
 
 /**
  * Returns the longest interval between `startTime` and `endTime` that contains none of `times`.
@@ -127,16 +124,8 @@ export class Call {
    * @param {Client} client
    * @param {Fault} fault
    */
-  async waitForNewOwner(client, { name, time, epoch }) {
-    const gaps = client.measureGaps(time, this.getRemoteTiles(client), epoch);
-    if (await Promise.race([gaps, sleep(TAKEOVER_TIMEOUT_MS, false, { ref: false })])) return gaps;
-    gaps.catch(() => {}); // The assertion may end the test first.
-    const message = `${name}: no takeover has restored the media; ${await client.describeState()}`;
-    // A longer lookback would include the stalls of the joins.
-    const threshold = { ...MAJOR_STALL, lookbackMs: MINOR_STALL.lookbackMs };
-    await assertCausedByStall(this.clients, threshold, message, time, time + MAX_VIDEO_GAP_MS);
-    await client.releaseNegotiation();
-    return gaps;
+  waitForNewOwner(client, { time, epoch }) {
+    return client.measureGaps(time, this.getRemoteTiles(client), epoch);
   }
 
   /**
@@ -153,19 +142,8 @@ export class Call {
     const requestCount = await client.page.evaluate(() => probe.rejoinTimes.length);
     const summary = `${faultName}: ${client.identity}'s audio gap is ${audioMs} ms, video gap ${videoMs} ms (${videoSlotMs} ms in the video slot), after ${requestCount} rejoin requests`;
     context.diagnostic(summary);
-    if (audioMs > MAX_AUDIO_GAP_MS) await this.assertDelayedByStall(summary, faultTime, faultTime + MAX_AUDIO_GAP_MS);
-    if (videoSlotMs > MAX_VIDEO_GAP_MS)
-      await this.assertDelayedByStall(summary, faultTime, faultTime + MAX_VIDEO_GAP_MS);
-  }
-
-  /**
-   * Fails with `message` unless the host has stalled in an interval or shortly before it.
-   * @param {string} message
-   * @param {number} startTime
-   * @param {number} [endTime]
-   */
-  assertDelayedByStall(message, startTime, endTime) {
-    return assertCausedByStall(this.clients, MINOR_STALL, message, startTime, endTime);
+    assertWithinLimit(summary, faultTime, audioMs, MAX_AUDIO_GAP_MS);
+    assertWithinLimit(summary, faultTime, videoSlotMs, MAX_VIDEO_GAP_MS);
   }
 
   /**
@@ -193,20 +171,34 @@ export class Call {
    */
   async assertOthersShow(moved, faultTime) {
     const endTime = faultTime + MAX_VIDEO_GAP_MS + PAGE_DELAY_MS;
-    for (const other of this.clients.filter((client) => client !== moved)) {
-      const frameTimes = await other.waitUntil(`${other.identity} shows ${moved.identity}`, async () => {
-        const frames = await other.page.evaluate((tile) => probe.frames[tile], `${moved.identity}/camera`);
-        return frames.some(({ time }) => time > endTime) ? frames.map(({ time }) => time) : undefined;
-      });
-      const videoMs = findLongestGap(frameTimes, faultTime, endTime);
-      if (videoMs > MAX_VIDEO_GAP_MS)
-        await this.assertDelayedByStall(`${other.identity}'s video gap is ${videoMs} ms`, faultTime, endTime);
+    for (const other of this.clients.filter((client) => client !== moved))
+      await this.assertVideoGaps(other, `${moved.identity}/camera`, faultTime, endTime, MAX_VIDEO_GAP_MS);
+  }
+
+  /**
+   * Asserts that no gap of a tile that starts between `startTime` and `endTime` exceeds `limitMs`.
+   * @param {Client} client
+   * @param {string} tile "identity/source".
+   * @param {number} startTime
+   * @param {number} endTime
+   * @param {number} limitMs
+   */
+  async assertVideoGaps(client, tile, startTime, endTime, limitMs) {
+    const frameTimes = await client.waitUntil(`${client.identity} shows ${tile}`, async () => {
+      const times = (await client.getFrames(tile, startTime)).map(({ time }) => time);
+      return times.some((time) => time > endTime) ? times : undefined;
+    });
+    let gapTime = startTime;
+    for (const time of frameTimes) {
+      assertWithinLimit(`${client.identity}'s gap of ${tile}`, gapTime, time - gapTime, limitMs);
+      if (time > endTime) return;
+      gapTime = time;
     }
   }
 
   /**
    * Asserts that each rejoin of `client`, even an ICE restart, followed a gap in what the page played or in what its
-   * link delivered, or a stall.
+   * link delivered. The host's stalls count as such a gap.
    * @param {Client} client
    */
   async assertNoNeedlessRejoin(client) {
@@ -229,42 +221,32 @@ export class Call {
         0,
         ...tileTimes.map((times) => findLongestGap(times, requestTime - MAX_VIDEO_GAP_MS - PAGE_DELAY_MS, requestTime)),
       );
-      if (audioMs >= MIN_GAP_SHARE * MAX_AUDIO_GAP_MS || videoMs >= MIN_GAP_SHARE * MAX_VIDEO_GAP_MS) continue;
       const lagMs = (await client.link?.measureEvidenceLag(requestTime - PAGE_DELAY_MS, requestTime)) ?? 0;
-      if (lagMs >= MIN_EVIDENCE_LAG_MS) continue;
-      const message = `${client.identity} rejoined after gaps of only ${audioMs} ms in audio, ${videoMs} ms in video and ${lagMs} ms on its link`;
-      await this.assertDelayedByStall(message, requestTime - MAX_VIDEO_GAP_MS, requestTime);
+      const stallMs = measureStall(requestTime - MAX_AUDIO_GAP_MS - PAGE_DELAY_MS, requestTime);
+      assert.ok(
+        audioMs + stallMs >= MIN_GAP_SHARE * MAX_AUDIO_GAP_MS ||
+          videoMs + stallMs >= MIN_GAP_SHARE * MAX_VIDEO_GAP_MS ||
+          lagMs + stallMs >= MIN_EVIDENCE_LAG_MS,
+        `${client.identity} rejoined after gaps of only ${audioMs} ms in audio, ${videoMs} ms in video and ${lagMs} ms on its link, with ${stallMs} ms of the host's stalls`,
+      );
     }
   }
 
-  /**
-   * Asserts that every client is connected, and has had no error. Only a stall may have caused a needless rejoin, and
-   * only a major one a second peer connection.
-   */
+  /** Asserts that every client is connected, and has had one peer connection, no error and no needless rejoin. */
   async assertUninterrupted() {
     for (const client of this.clients) {
       const isConnected = () => client.page.evaluate(() => probe.room.state === 'connected');
       await client.waitUntil(`${client.identity} is connected`, isConnected);
       await this.assertNoErrors(client);
-      for (const time of await client.page.evaluate(() => probe.connectionTimes.slice(1))) {
-        const message = `${client.identity} replaced its peer connection; ${await client.describeState()}`;
-        await assertCausedByStall(this.clients, MAJOR_STALL, message, time);
-      }
+      if ((await client.page.evaluate(() => probe.connections.length)) > 1)
+        assert.fail(`${client.identity} replaced its peer connection; ${await client.describeState()}`);
       await this.assertNoNeedlessRejoin(client);
     }
   }
 
-  /**
-   * Asserts that `client` has had no error, except that a major stall has kept its session from connecting in time.
-   * @param {Client} client
-   */
+  /** @param {Client} client */
   async assertNoErrors(client) {
     assert.deepEqual(client.pageErrors, [], `exceptions of ${client.identity}`);
-    for (const { name, detail, time } of await client.page.evaluate(() => probe.events)) {
-      if (name !== 'error') continue;
-      const message = `${client.identity} had the error "${detail}"`;
-      assert.match(detail, /no media session has connected/, message);
-      await assertCausedByStall(this.clients, MAJOR_STALL, message, time);
-    }
+    assert.deepEqual(await client.getEvents('error'), [], `errors of ${client.identity}`);
   }
 }

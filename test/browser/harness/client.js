@@ -1,9 +1,8 @@
 /** @import { Browser, Page } from 'puppeteer-core' */
 /** @import { Link } from './link.js' */
 import { openPage, SMALL_CAMERA } from './browsers.js';
-import { installProbe, recordPlayback, recordRoomEvents, recordStalls } from './probe.js';
+import { installProbe, recordPlayback, recordRoomEvents } from './probe.js';
 import { waitUntil } from './process.js';
-import { STALL_METER } from './stalls.js';
 
 /**
  * @typedef {object} ClientOptions
@@ -72,7 +71,6 @@ export class Client {
   async waitForPreview() {
     await this.page.evaluate(recordRoomEvents);
     await this.page.evaluate(recordPlayback);
-    await this.page.evaluate(recordStalls, STALL_METER);
     for (const source of this.#sources)
       await this.page.waitForSelector(`#prejoin [data-source=${source}][aria-pressed=true][aria-busy=false]`);
   }

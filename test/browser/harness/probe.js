@@ -12,10 +12,7 @@
  * @property {RTCPeerConnection[]} connections
  * @property {WebSocket[]} sockets
  * @property {number[]} rejoinTimes When each rejoin request was sent.
- * @property {Worker} [watchdogWorker] The latest worker that the SDK has given a timer.
  * @property {{time: number, action: () => void}[]} [withheldNegotiation] While it is defined, it collects the offers and rejoin requests.
- * @property {number[]} connectionTimes When each peer connection was created.
- * @property {import('./stalls.js').Stall[]} stalls The late timers of the page, while it was visible.
  * @property {number[]} audioTimes When the playout of any audio slot was seen to advance.
  * @property {{memberId: number, source: string, slot: number, fallbackSlot?: number}[]} tiles The latest Slots message.
  * @property {number} [downlinkBitrate] The node's estimate in that message.
@@ -39,8 +36,6 @@ export function installProbe({ camera, addresses, signallingDelayMs }) {
   window.probe = /** @type {Probe} */ (
     /** @type {unknown} */ ({
       connections: [],
-      connectionTimes: [],
-      stalls: [],
       sockets: [],
       rejoinTimes: [],
       tiles: [],
@@ -55,7 +50,6 @@ export function installProbe({ camera, addresses, signallingDelayMs }) {
     constructor(configuration) {
       super(configuration);
       probe.connections.push(this);
-      probe.connectionTimes.push(Date.now());
     }
 
     /**
@@ -64,17 +58,10 @@ export function installProbe({ camera, addresses, signallingDelayMs }) {
      * @param {string} label
      */
     createDataChannel(label) {
-      const index = probe.connections.indexOf(this);
-      for (const list of [probe.connections, probe.connectionTimes]) list.splice(index, 1);
+      probe.connections.splice(probe.connections.indexOf(this), 1);
       return super.createDataChannel(label);
     }
   };
-  Worker.prototype.postMessage = new Proxy(Worker.prototype.postMessage, {
-    apply(target, worker, values) {
-      if (values[0]?.timerId) probe.watchdogWorker = worker;
-      return Reflect.apply(target, worker, values);
-    },
-  });
 
   /** @param {string} text */
   const rewriteAddresses = (text) =>
@@ -150,20 +137,6 @@ export async function recordRoomEvents() {
     probe.events.push({ time: Date.now(), name, detail: detail.join(' ') });
     emit(name, ...values);
   };
-}
-
-/**
- * Records the stalls of the page's main thread.
- * @param {{intervalMs: number, minLatenessMs: number}} settings
- */
-export function recordStalls({ intervalMs, minLatenessMs }) {
-  let previousTime = Date.now();
-  setInterval(() => {
-    const time = Date.now();
-    const durationMs = time - previousTime - intervalMs;
-    if (durationMs >= minLatenessMs) probe.stalls.push({ time, durationMs });
-    previousTime = document.hidden ? Infinity : time; // A hidden tab's timers are throttled.
-  }, intervalMs);
 }
 
 /** Records every frame that a remote tile presents, and the first playout of each audio SSRC. */

@@ -1,57 +1,56 @@
-// On a starved host, media is late and the SDK rejoins for good reason. Every check that a stall can fail goes through
-// this module, which measures the stalls. journal/replaced-tests-browser.md has the design.
+// Measures the host's stalls from outside the pages and the product. A real-time limit subtracts them, and nothing else.
 
-/** @import { Client } from './client.js' */
 import assert from 'node:assert/strict';
+import { readFileSync } from 'node:fs';
 
-/** @typedef {{time: number, durationMs: number}} Stall `time` is its end. */
+const SAMPLE_INTERVAL_MS = 25;
 
-/** Enforces every real-time limit, whatever the stalls. Set it on an idle machine, to check speed. */
-export const CHECKS_SPEED_GOALS = Boolean(process.env.CHECK_SPEED_GOALS);
+/** Returns the kernel's counters of the time in which tasks waited for a core, and of the time that a hypervisor took. */
+function readSample() {
+  const waitMs = Number(readFileSync('/proc/pressure/cpu', 'utf8').match(/total=(\d+)/)?.[1]) / 1000;
+  const [user, nice, system, , , irq, softIrq, stolenTicks] = readFileSync('/proc/stat', 'utf8')
+    .split(/\s+/, 9)
+    .slice(1)
+    .map(Number);
+  return { time: Date.now(), waitMs, stolenTicks, busyTicks: user + nice + system + irq + softIrq + stolenTicks };
+}
 
-export const STALL_METER = { intervalMs: 20, minLatenessMs: 30 };
-/** Stalls of this total can delay media past a limit, or cause a rejoin: the SDK's margin is 100 ms. */
-export const MINOR_STALL = { totalMs: 50, lookbackMs: 2000 };
-/** Stalls of this total can cost a session or a standby, whose timeouts are 600 ms to 5 s. */
-export const MAJOR_STALL = { totalMs: 500, lookbackMs: 6000 };
-
-/** @type {Stall[]} Those of the test's own process. */
-const processStalls = [];
-let previousTickTime = Date.now();
-setInterval(() => {
-  const time = Date.now();
-  const durationMs = time - previousTickTime - STALL_METER.intervalMs;
-  if (durationMs >= STALL_METER.minLatenessMs) processStalls.push({ time, durationMs });
-  previousTickTime = time;
-}, STALL_METER.intervalMs).unref();
+const samples = [readSample()];
+setInterval(() => samples.push(readSample()), SAMPLE_INTERVAL_MS).unref();
 
 /**
- * Returns the highest total of the stalls that the test's process, or the page of one client, had in an interval.
- * @param {Client[]} clients
+ * Returns the milliseconds between two times in which the host has stalled.
  * @param {number} startTime
  * @param {number} endTime
  */
-async function measureStalls(clients, startTime, endTime) {
-  const pageStalls = await Promise.all(clients.map(({ page }) => page.evaluate(() => probe.stalls)));
-  const sumOverlaps = (/** @type {Stall[]} */ stalls) =>
-    stalls.reduce(
-      (sum, { time, durationMs }) =>
-        sum + Math.max(0, Math.min(time, endTime) - Math.max(time - durationMs, startTime)),
-      0,
-    );
-  return Math.max(...[processStalls, ...pageStalls].map(sumOverlaps));
+export function measureStall(startTime, endTime) {
+  samples.push(readSample());
+  let stallMs = 0;
+  for (const [index, sample] of samples.slice(1).entries()) {
+    const previous = samples[index];
+    const overlapMs = Math.min(sample.time, endTime) - Math.max(previous.time, startTime);
+    if (overlapMs <= 0) continue;
+    const elapsedMs = sample.time - previous.time;
+    const waitShare = (sample.waitMs - previous.waitMs) / elapsedMs;
+    const stolenShare = (sample.stolenTicks - previous.stolenTicks) / (sample.busyTicks - previous.busyTicks || 1);
+    // A paused machine counts nothing, and shows only in a late sample.
+    const lateShare = 1 - (2 * SAMPLE_INTERVAL_MS) / elapsedMs;
+    stallMs += overlapMs * Math.min(1, Math.max(waitShare + stolenShare, lateShare));
+  }
+  return Math.round(stallMs);
 }
 
 /**
- * Fails with `message` unless the host has stalled between `startTime`, less the lookback, and `endTime`.
- * @param {Client[]} clients
- * @param {{totalMs: number, lookbackMs: number}} threshold
- * @param {string} message Describes what only a stall may cause.
+ * Asserts that `durationMs` from `startTime`, less the host's stalls in that interval, is at most `limitMs`.
+ * @param {string} description
  * @param {number} startTime
+ * @param {number} durationMs
+ * @param {number} limitMs
  */
-export async function assertCausedByStall(clients, { totalMs, lookbackMs }, message, startTime, endTime = startTime) {
-  const stallMs = await measureStalls(clients, startTime - lookbackMs, endTime);
-  const summary = `${message}; the host stalled for ${stallMs} ms of the preceding ${endTime - startTime + lookbackMs} ms`;
-  assert.ok(!CHECKS_SPEED_GOALS && stallMs >= totalMs, summary);
+export function assertWithinLimit(description, startTime, durationMs, limitMs) {
+  if (durationMs <= limitMs) return;
+  const stallMs = measureStall(startTime, startTime + durationMs);
+  const summary = `${description}: ${durationMs} ms against a limit of ${limitMs} ms, with ${stallMs} ms of the host's stalls`;
+  assert.ok(durationMs - stallMs <= limitMs, summary);
   console.log(`Attributed to the host: ${summary}`);
 }
