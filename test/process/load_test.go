@@ -15,10 +15,10 @@ import (
 
 const smokeScenario = "../../scenarios/smoke.yaml"
 
-// getVerdictError returns the error of a run of sim, load or merge, unless its only cause is the generator's lag.
-// That measures the machine. A violation, or any other reason why the run is invalid, adds a line to the error.
-func getVerdictError(output string, err error) error {
-	if strings.HasSuffix(strings.TrimSpace(output), "\nsteadycall: the run is invalid, because the load generator fell behind") {
+// getVerdictError returns the error of a run of sim, load or merge, unless its only cause is the generator's lag
+// on a host that has stalled. A violation, or any other reason why the run is invalid, adds a line to the error.
+func getVerdictError(output string, err error, hasHostStalled bool) error {
+	if hasHostStalled && strings.HasSuffix(strings.TrimSpace(output), "\nsteadycall: the run is invalid, because the load generator fell behind") {
 		return nil
 	}
 	return err
@@ -27,18 +27,23 @@ func getVerdictError(output string, err error) error {
 // runReportCommand requires that every promise held.
 func runReportCommand(t *testing.T, arguments ...string) *report.Report {
 	t.Helper()
+	return runWatchedReportCommand(t, watchHost(t), arguments...)
+}
+
+func runWatchedReportCommand(t *testing.T, hasHostStalled func() bool, arguments ...string) *report.Report {
+	t.Helper()
 	path := filepath.Join(t.TempDir(), "report.json")
 	output, err := runCommand(append(arguments, "--report", path)...)
 	t.Log(output)
-	requireNoError(t, getVerdictError(output, err))
+	requireNoError(t, getVerdictError(output, err, hasHostStalled()))
 	return readReport(t, path)
 }
 
-// checkNoRejoin applies to a valid run. On a machine that pauses, promise 3 can require a rejoin.
+// checkNoRejoin allows rejoins only on a host that has stalled, where promise 3 can require them, and a new session never.
 func checkNoRejoin(t *testing.T, result *report.Report) {
 	t.Helper()
-	if result.Failover.Rejoins > 0 && !result.Generator.HasFallenBehind {
-		t.Errorf("%d rejoins, expected none", result.Failover.Rejoins)
+	if failover := result.Failover; failover.NewSessions > 0 || failover.Rejoins > 0 && !result.Generator.HasFallenBehind {
+		t.Errorf("%d rejoins and %d new sessions, expected none", failover.Rejoins, failover.NewSessions)
 	}
 }
 
@@ -76,12 +81,13 @@ rooms: [{name: pairs, count: 4, size: 2, links: {good: 1}, join: {start: 0s, ove
 `), 0o600))
 	start := time.Now().Add(3 * time.Second)
 	paths := []string{filepath.Join(directory, "0.records"), filepath.Join(directory, "1.records")}
+	hasHostStalled := watchHost(t)
 	var shards sync.WaitGroup
 	for index, path := range paths {
 		shards.Go(func() {
 			output, err := runCommand("load", scenarioPath, "--url", cluster.GatewayURLs[0], "--secrets.token-key-files", cluster.TokenKeyFile,
 				"--shard", fmt.Sprintf("%d/2", index), "--start-at", start.Format(time.RFC3339Nano), "--records", path, "--fault-at", "6s")
-			if getVerdictError(output, err) != nil {
+			if getVerdictError(output, err, hasHostStalled()) != nil {
 				t.Errorf("shard %d: %v\n%s", index, err, output)
 			}
 		})
@@ -89,7 +95,7 @@ rooms: [{name: pairs, count: 4, size: 2, links: {good: 1}, join: {start: 0s, ove
 	time.Sleep(time.Until(start.Add(7 * time.Second)))
 	findOwner(t, cluster).Kill()
 	shards.Wait()
-	result := runReportCommand(t, "merge", scenarioPath, paths[0], paths[1], "--fault-at", "6s")
+	result := runWatchedReportCommand(t, hasHostStalled, "merge", scenarioPath, paths[0], paths[1], "--fault-at", "6s")
 	if result.Participants != 8 || result.Failover.Affected == 0 || len(result.Failover.Faults) != 1 || result.Failover.SpuriousTakeovers != 0 {
 		t.Errorf("%d participants and failover %+v, expected 8, some affected by one fault, and no spurious takeover", result.Participants, result.Failover)
 	}

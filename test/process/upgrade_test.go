@@ -36,6 +36,7 @@ func TestRollingRestartUnderLoadKeepsEveryPromise(t *testing.T) {
 	load := exec.CommandContext(t.Context(), executable, "load", scenarioPath, "--report", reportPath,
 		"--url", strings.Join(cluster.GatewayURLs, ","), "--secrets.token-key-files", cluster.TokenKeyFile)
 	load.Stdout, load.Stderr = &output, &output
+	hasHostStalled := watchHost(t)
 	requireNoError(t, load.Start())
 
 	time.Sleep(3 * restartInterval)
@@ -54,7 +55,7 @@ func TestRollingRestartUnderLoadKeepsEveryPromise(t *testing.T) {
 	}
 	err := load.Wait()
 	t.Log(output.String())
-	requireNoError(t, getVerdictError(output.String(), err))
+	requireNoError(t, getVerdictError(output.String(), err, hasHostStalled()))
 	checkNoRejoin(t, readReport(t, reportPath))
 }
 
