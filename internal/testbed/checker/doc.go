@@ -79,7 +79,7 @@
 //
 // Each RTP packet carries the node's estimate and send time. The checker integrates the estimate along the node's clock, and
 // tests every window in steps of 1 ms. All IP bytes from that node count, RTCP and STUN too. Each node and session has its
-// own windows, from its first estimate on, so the bytes of an old and a new owner are not added up. Overlapping windows
+// own windows, from its first estimate on, and the fault search also adds up all nodes' bytes. Overlapping windows
 // count as one violation. A missing estimate is a violation, and so is one under 60 kbps, which cannot carry an audio
 // stream. checks.peak_window_ratio is the highest ratio of the run. A packet that the network delays by up to 32 s counts at
 // its send time. One without a send time of its own, such as RTCP or a resend of audio, counts at its arrival.

@@ -94,19 +94,38 @@ func checkDestroyedRoom(run *Run, roommates []*Subject, final *FinalRoster, loss
 	}
 }
 
-// hasUnwitnessedRollback reports whether faults rolled a disk back and ended every node and gateway. The disk then
-// continues its generation, since no process can tell it from a current one.
+// hasUnwitnessedRollback reports whether faults rolled a disk back, destroyed the other disks, and ended every node
+// and gateway before it could see that. The disk then continues its generation, since no process can tell it from a current one.
 func (r *Run) hasUnwitnessedRollback() bool {
-	hasRollback, endedNames := false, map[string]bool{}
+	cluster := r.Plan.Scenario.Cluster
+	return slices.ContainsFunc(r.Faults, func(rollback Fault) bool {
+		// A process that restarted before the rollback has seen the later state.
+		endsWitness := func(fault Fault) bool {
+			return scenario.Action(fault.Action).EndsProcess() && fault.RecoverAt >= rollback.At
+		}
+		hidesWitness := func(fault Fault) bool { return fault.At <= rollback.RecoverAt && fault.RecoverAt >= rollback.At }
+		losesDisk := func(fault Fault) bool {
+			return fault.Action == string(scenario.ActionRollback) || fault.Action == string(scenario.ActionWipe)
+		}
+		isUnwitnessed := func(role string, count int) bool {
+			return r.countProcesses(role, endsWitness) == count && r.countProcesses(role, hidesWitness) == count
+		}
+		return rollback.Action == string(scenario.ActionRollback) && r.countProcesses("store", losesDisk) == cluster.GetStoreCount() &&
+			isUnwitnessed("sfu", cluster.SFUNodes) && isUnwitnessed("gateway", cluster.Gateways)
+	})
+}
+
+// countProcesses returns how many processes of role were hit by a fault that matches.
+func (r *Run) countProcesses(role string, matches func(Fault) bool) int {
+	names := map[string]bool{}
 	for _, fault := range r.Faults {
-		action := scenario.Action(fault.Action)
-		if hasRollback = hasRollback || action == scenario.ActionRollback; action.EndsProcess() {
-			for _, name := range slices.Concat(fault.ListProcesses("sfu"), fault.ListProcesses("gateway")) {
-				endedNames[name] = true
+		if matches(fault) {
+			for _, name := range fault.ListProcesses(role) {
+				names[name] = true
 			}
 		}
 	}
-	return hasRollback && len(endedNames) == r.Plan.Scenario.Cluster.SFUNodes+r.Plan.Scenario.Cluster.Gateways
+	return len(names)
 }
 
 // checkVersionsAreUnique reports a version that names two changes within one generation.

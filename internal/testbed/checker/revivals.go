@@ -27,11 +27,11 @@ func checkRevivals(run *Run, roommates []*Subject, reads []FinalRoster, final *F
 	}
 }
 
-// hasSpread reports whether the gateways had time to learn of call, and kept that knowledge until the end of the run.
+// hasSpread reports whether the gateways had time to learn of call, and one kept that knowledge until the end of the run.
 func (r *Run) hasSpread(call *APICall) bool {
-	return !slices.ContainsFunc(r.Faults, func(fault Fault) bool {
-		precedesEnd := fault.At < call.End+tombstoneDelay
-		return fault.RecoverAt > call.Start && (len(fault.ListProcesses("gateway")) > 0 ||
-			precedesEnd && (fault.At >= call.Start || len(fault.StoreMembers) > 0))
-	})
+	outlastsStart := func(fault Fault) bool { return fault.RecoverAt > call.Start }
+	return r.countProcesses("gateway", outlastsStart) < r.Plan.Scenario.Cluster.Gateways &&
+		!slices.ContainsFunc(r.Faults, func(fault Fault) bool {
+			return outlastsStart(fault) && fault.At < call.End+tombstoneDelay && (fault.At >= call.Start || len(fault.StoreMembers) > 0)
+		})
 }

@@ -1,8 +1,10 @@
 package search
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -37,11 +39,20 @@ func TestTakeoverDuringALossOfTheStoreCausesNoGap(t *testing.T) {
 	}
 }
 
+func TestTwoOwnersTogetherStayWithinTheEstimate(t *testing.T) {
+	checkOpenFindings(t, "testdata/open-bitrate")
+}
+
 func TestOpenFindingsConverge(t *testing.T) {
 	checkOpenFindings(t, "testdata/open-convergence")
 }
 
-// checkOpenFindings runs each scenario of directory, whose first line describes its failure.
+const openFindingSeedCount = 60
+
+var seedPattern = regexp.MustCompile(`(?m)^seed: \d+`)
+
+// checkOpenFindings runs each scenario of directory, whose first line describes its failure. An unrelated change can
+// move a failure to another seed, so it tries others too.
 func checkOpenFindings(t *testing.T, directory string) {
 	paths, _ := filepath.Glob(directory + "/*.yaml")
 	for _, path := range paths {
@@ -52,8 +63,14 @@ func checkOpenFindings(t *testing.T, directory string) {
 		reason, _, _ := strings.Cut(strings.TrimPrefix(string(text), "# "), "\n")
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			expectedfailure.Mark(t, reason)
-			if failure, err := CheckScenario(t.Context(), string(text)); err != nil || failure != nil {
-				t.Errorf("failure %+v, error %v", failure, err)
+			for index := range openFindingSeedCount {
+				seeded := string(text)
+				if index > 0 {
+					seeded = seedPattern.ReplaceAllString(seeded, fmt.Sprintf("seed: %d", index))
+				}
+				if failure, err := CheckScenario(t.Context(), seeded); err != nil || failure != nil {
+					t.Fatalf("run %d: failure %+v, error %v", index, failure, err)
+				}
 			}
 		})
 	}

@@ -8,10 +8,6 @@ import (
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 )
 
-// returnTime covers a room's return to its members' region after the faults: the 10 s for which
-// it stays after a takeover, the move, and the new standbys.
-const returnTime = 20 * time.Second
-
 // drawRegions replaces the cluster by one of three regions, and spreads the members over them.
 // Two thirds of the schedules also have a fault of a whole region, near one of faultTimes.
 func (s *Schedule) drawRegions(random *rand.Rand, faultTimes []time.Duration) {
@@ -19,7 +15,6 @@ func (s *Schedule) drawRegions(random *rand.Rand, faultTimes []time.Duration) {
 		drawOne(random, 2, 3), drawOne(random, 1, 2),
 		drawOne(random, "{us-eu: 90ms, eu-in: 140ms, us-in: 200ms}", "{us-eu: 20ms, eu-in: 60ms, us-in: 70ms}"),
 		drawOne(random, "0%", "0.2%"))
-	s.ExtraSettleTime = returnTime
 	for index, room := range s.Rooms {
 		s.Rooms[index] = addKey(room, "spanning", drawOne(random, "0%", "100%"))
 	}

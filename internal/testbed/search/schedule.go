@@ -26,8 +26,6 @@ type Schedule struct {
 	// ExtraLinks holds link profiles beside linkProfiles.
 	ExtraLinks    string
 	Rooms, Faults []string
-	// ExtraSettleTime adds to settleTime.
-	ExtraSettleTime time.Duration
 }
 
 // The slow links keep the packet count, and so the cost of a schedule, low.
@@ -43,7 +41,7 @@ const varyingLinkProfile = `  varying: {rtt: [60ms, 160ms], loss: [0%, 2%], down
 func (s Schedule) FormatYAML() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "seed: %d\nduration: %s\ncluster: %s\n%s", s.Seed,
-		activeTime+maxFaultLength+settleTime+s.ExtraSettleTime, s.Cluster, linkProfiles+s.ExtraLinks)
+		activeTime+maxFaultLength+settleTime, s.Cluster, linkProfiles+s.ExtraLinks)
 	for index, items := range [][]string{s.Rooms, s.Faults} {
 		text.WriteString([]string{"rooms:\n", "faults:\n"}[index])
 		for _, item := range items {

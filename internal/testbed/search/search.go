@@ -92,6 +92,7 @@ func listFailures(ctx context.Context, text string) (failures []Failure, err err
 		return nil, err
 	}
 	verdict := run.Check()
+	run.CheckTotalBitrate(verdict)
 	for _, promise := range promisesBySeverity {
 		if violations := verdict.Listed[promise]; len(violations) > 0 {
 			kind := promise.String()

@@ -110,17 +110,30 @@ func TestMemberWhoseOutgoingDatagramsAreDroppedRejoinsWithinOneSecond(t *testing
 	}
 }
 
+func TestCameraIsSeenThroughAnOutageOfOnlyItsDownlink(t *testing.T) {
+	t.Parallel()
+	checkCameraDuringDownlinkOutage(t, 15*time.Second)
+}
+
 func TestCameraIsSeenThroughALongOutageOfOnlyItsDownlink(t *testing.T) {
-	expectedfailure.Mark(t, "a sender that gets no feedback stops its video")
-	const endTime = 20 * time.Second
-	plan := buildPlan(t, fmt.Sprintf(`{duration: %s, links: {good: %s}, rooms: [{size: 2, max_tile_height: 180, links: good, join: {over: 0s}}]}`, endTime, goodLink))
-	sender := plan.Participants[0]
-	sender.Down.Rate = scenario.RateSchedule{sender.Down.Rate[0], {At: 5 * time.Second}}
-	run, err := Run(t.Context(), plan, Options{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	if playing := run.Check().Subjects[1].Tiles[0].Playing; !playing.Contains(endTime - time.Second) {
-		t.Errorf("expected video until %s, actual %v", endTime, playing)
+	expectedfailure.Mark(t, "the video of a sender that gets no feedback freezes after about 19 s")
+	checkCameraDuringDownlinkOutage(t, 25*time.Second)
+}
+
+func checkCameraDuringDownlinkOutage(t *testing.T, outageDuration time.Duration) {
+	const startTime = 5 * time.Second
+	endTime := startTime + outageDuration
+	for seed := range 8 {
+		plan := buildPlan(t, fmt.Sprintf(`{seed: %d, duration: %s, links: {good: %s}, rooms: [{size: 2, max_tile_height: 180, links: good, join: {over: 0s}}]}`, seed, endTime, goodLink))
+		sender := plan.Participants[0]
+		sender.Down.Rate = scenario.RateSchedule{sender.Down.Rate[0], {At: startTime}}
+		run, err := Run(t.Context(), plan, Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		expected := checker.Spans{{Start: startTime, End: endTime - time.Second}}
+		if stalled := expected.Subtract(run.Check().Subjects[1].Tiles[0].Playing); len(stalled) > 0 {
+			t.Errorf("seed %d: expected no stall, actual %v", seed, stalled)
+		}
 	}
 }
