@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/netip"
+	"time"
 
 	"github.com/curvato/steadycall/internal/media/activity"
 	"github.com/curvato/steadycall/internal/media/profile"
@@ -45,6 +46,8 @@ type Options struct {
 	// ReceivesAllAudio receives the eight loudest microphones instead of three, for a recorder or a transcriber.
 	// Its tiles wait for a new keyframe, and only an idle screen starts from the node's cache.
 	ReceivesAllAudio bool
+	// GetWriteDelay tells the room how far a recorder's disk is behind. Other members leave it nil. It must not block.
+	GetWriteDelay func() time.Duration
 	// IsSignallingOnly joins for the roster and data messages, without media.
 	IsSignallingOnly bool
 	// HTTPClient opens the WebSockets; nil means http.DefaultClient.
@@ -136,7 +139,7 @@ func startRoom(options Options) (*Room, error) {
 func (r *Room) buildConfig(options Options) sdk.Config {
 	config := sdk.Config{
 		Token: options.Token, ReturnToken: options.ReturnToken, Name: options.Name, Publishing: options.Publishing,
-		VideoSlots: options.VideoSlots, IsSignallingOnly: options.IsSignallingOnly,
+		VideoSlots: options.VideoSlots, IsSignallingOnly: options.IsSignallingOnly, GetWriteDelay: options.GetWriteDelay,
 		Uplink: uplink.Config{Camera: options.Camera, Screen: options.Screen, Fallback: options.Fallback, HasCustomLayers: true},
 		Downlink: downlink.Config{
 			Capabilities:     profile.Capabilities{HasAudioRED: true, HasAudioNACK: true, HasULPFEC: true, HasCapture: true},

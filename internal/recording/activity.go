@@ -15,13 +15,15 @@ func (s *session) handleActivity(now time.Duration, packet activity.Packet) {
 	s.coverage.addReport(min(packet.Time.Sub(s.startTime), now))
 	for _, report := range packet.Reports {
 		m, source := s.members[report.MemberID], activitySources[report.Source]
-		if m == nil || m.tracks[source] == nil {
-			if _, hasLeft := s.formerMembers[report.MemberID]; hasLeft || report.OnTime == 0 {
+		isNew := m == nil || m.tracks[source] == nil
+		if isNew {
+			if _, hasLeft := s.formerMembers[report.MemberID]; hasLeft || m == nil && report.OnTime == 0 {
 				continue
 			}
 			m = s.acquireMember(now, report.MemberID)
 		}
 		t := s.acquireTrack(now, m, source)
+		t.isUnheard = (isNew || t.isUnheard) && report.OnTime == 0
 		if report.OnTime != 0 {
 			t.markOn(report.OnTime.Sub(s.startTime))
 		}

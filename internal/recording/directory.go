@@ -22,6 +22,8 @@ const (
 type directory struct {
 	path       string
 	createFile func(name string) (webm.File, error)
+	// isLinked means that the directory's own entry is on the disk.
+	isLinked bool
 }
 
 // createDirectory fails if outputDirectory cannot take a recording.
@@ -48,7 +50,7 @@ func (d *directory) discard() { _ = os.RemoveAll(d.path) }
 
 func (d *directory) removeFile(name string) { _ = os.Remove(filepath.Join(d.path, name)) }
 
-// writeManifest replaces the manifest, or leaves it as it was.
+// writeManifest replaces the manifest on the disk, or leaves it as it was.
 func (d *directory) writeManifest(manifest *Manifest) error {
 	data, err := json.MarshalIndent(manifest, "", " ")
 	if err != nil {
@@ -60,12 +62,26 @@ func (d *directory) writeManifest(manifest *Manifest) error {
 		return err
 	}
 	_, err = file.WriteAt(append(data, '\n'), 0)
-	if manifest.Status != StatusRecording {
-		err = cmp.Or(err, file.Sync())
-	}
-	if err = cmp.Or(err, file.Close()); err != nil {
+	if err = cmp.Or(err, file.Sync(), file.Close()); err != nil {
 		d.removeFile(temporaryName)
 		return err
 	}
-	return os.Rename(filepath.Join(d.path, temporaryName), filepath.Join(d.path, manifestName))
+	if err := os.Rename(filepath.Join(d.path, temporaryName), filepath.Join(d.path, manifestName)); err != nil {
+		return err
+	}
+	if !d.isLinked {
+		if err := syncDirectory(filepath.Dir(d.path)); err != nil {
+			return err
+		}
+		d.isLinked = true
+	}
+	return syncDirectory(d.path)
+}
+
+func syncDirectory(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(file.Sync(), file.Close())
 }

@@ -68,6 +68,7 @@ func startRecorder(ctx context.Context, config Config, request protocol.Recordin
 	defer cancel()
 	r.room, err = client.Connect(ctx, client.Options{
 		URLs: config.URLs, Token: request.Token, VideoSlots: protocol.MaxVideoSlots, ReceivesAllAudio: true,
+		GetWriteDelay:    func() time.Duration { return r.session.getWriteDelay(client.ReadClock()) },
 		HandleEvent:      func(_ *client.Room, event client.Event) { r.queueInput(event) },
 		HandleVideoFrame: func(_ *client.Room, frame *client.ReceivedVideo) { r.queueInput(frame) },
 		HandleAudioFrame: queueAudio, HandleScreenAudioFrame: queueAudio,

@@ -3,7 +3,10 @@ package recording
 import (
 	"cmp"
 	"maps"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/curvato/steadycall/client"
 	"github.com/curvato/steadycall/internal/media/profile"
@@ -46,6 +49,8 @@ type session struct {
 	audienceCount int
 	// tickTime is that of the latest tick.
 	tickTime, nextFlushTime time.Duration
+	// storedTime is the client.Time until which the disk has the files and the manifest. Other goroutines read it.
+	storedTime atomic.Int64
 }
 
 func newSession(directory *directory, room string, startTime client.Time) *session {
@@ -61,6 +66,12 @@ func newSession(directory *directory, room string, startTime client.Time) *sessi
 // setStartTime may follow events at time 0.
 func (s *session) setStartTime(startTime client.Time) {
 	s.startTime, s.manifest.StartTime = startTime, time.Unix(0, int64(startTime)).UTC()
+	s.storedTime.Store(int64(startTime))
+}
+
+// getWriteDelay returns how much more than maxCrashLoss a crash at now would lose. Any goroutine may call it.
+func (s *session) getWriteDelay(now client.Time) time.Duration {
+	return now.Sub(client.Time(s.storedTime.Load())) - flushInterval
 }
 
 // handleInput takes a client.Event, a *client.ReceivedAudio or a *client.ReceivedVideo.
@@ -113,6 +124,7 @@ func (s *session) handleAudio(now time.Duration, frame *client.ReceivedAudio) {
 	}
 	m, captureTime := s.acquireMember(now, frame.MemberID), s.getCaptureTime(now, frame.CaptureTime)
 	t := s.acquireTrack(now, m, source)
+	t.isUnheard = false
 	// Comfort noise displaces no speaker.
 	if frame.IsScreen || t.audio.arrivalTime != 0 && now-t.audio.arrivalTime < maxSustainedGap {
 		s.lastAudioTimes[t] = now
@@ -148,21 +160,28 @@ func (s *session) getCaptureTime(now time.Duration, captureTime client.Time) tim
 func (s *session) handleTick(now time.Duration) (err error) {
 	s.noteAudioLimits(now)
 	s.tickTime = now
-	isFlushDue := now >= s.nextFlushTime
 	for _, m := range s.members {
 		for _, t := range m.tracks {
-			if err = cmp.Or(err, t.releaseAudio(now)); isFlushDue {
-				err = cmp.Or(err, t.flush())
-			}
+			err = cmp.Or(err, t.releaseAudio(now))
 		}
 		if m.hasLeft && now-m.leaveTime > leaveDelay {
 			err = cmp.Or(err, s.removeMember(m))
 		}
 	}
-	if err != nil || !isFlushDue {
+	if err != nil || now < s.nextFlushTime {
 		return err
 	}
 	s.nextFlushTime = now + flushInterval
+	// A file system commits concurrent syncs together.
+	var flushes errgroup.Group
+	for _, m := range s.members {
+		for _, t := range m.tracks {
+			flushes.Go(t.flush)
+		}
+	}
+	if err := flushes.Wait(); err != nil {
+		return err
+	}
 	return s.writeManifest(now)
 }
 
@@ -195,12 +214,16 @@ func (s *session) writeManifest(now time.Duration) error {
 	s.manifest.DurationMillis, s.manifest.Tracks = now.Milliseconds(), make([]*Track, 0, len(s.tracks))
 	for _, t := range s.tracks {
 		// A node can still forward a member that has left before the recorder's join.
-		if t.Identity != "" || t.MemberID >= s.ownID {
+		if (t.Identity != "" || t.MemberID >= s.ownID) && !t.isUnheard {
 			s.manifest.Tracks = append(s.manifest.Tracks, t.describe(now, &s.coverage))
 		}
 	}
 	s.manifest.Gaps = s.coverage.listGaps(now)
-	return s.directory.writeManifest(&s.manifest)
+	if err := s.directory.writeManifest(&s.manifest); err != nil {
+		return err
+	}
+	s.storedTime.Store(int64(s.startTime.Add(now)))
+	return nil
 }
 
 // finish completes the files and the manifest. It returns failure, or else its own first error.

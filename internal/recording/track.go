@@ -22,6 +22,8 @@ type track struct {
 	startTime, endTime time.Duration
 	// failure is the first error of the file. It gets no further frame, which would follow those that the error has lost.
 	failure error
+	// isUnheard marks the sound of a screen that has had none. It collects proofs, but is not listed.
+	isUnheard bool
 
 	audio audioState
 	video videoState
@@ -48,7 +50,7 @@ func (t *track) flush() error {
 	if t.writer == nil {
 		return nil
 	}
-	t.failure = cmp.Or(t.failure, t.writer.Flush())
+	t.failure = cmp.Or(t.failure, t.writer.Sync())
 	t.DurationMillis = t.writer.GetDuration().Milliseconds()
 	return t.failure
 }

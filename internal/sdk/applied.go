@@ -13,7 +13,11 @@ func (c *Client) sendApplied() {
 	if version >= c.roster.unappliedVersion {
 		c.roster.unappliedVersion = 0
 	}
-	c.signalling.send(&protocol.ClientMessage{Applied: &protocol.Applied{RosterVersion: version, IsConfirmed: !c.isProvisional}})
+	applied := &protocol.Applied{RosterVersion: version, IsConfirmed: !c.isProvisional}
+	if c.config.GetWriteDelay != nil {
+		applied.WriteDelayMillis = uint32(max(c.config.GetWriteDelay().Milliseconds(), 0))
+	}
+	c.signalling.send(&protocol.ClientMessage{Applied: applied})
 }
 
 func (c *Client) sendAppliedIfDue() {

@@ -178,8 +178,6 @@ func (u *Uplink) AppendActivity(reports []activity.Report, now eventloop.Time) [
 		report := activity.Report{MemberID: u.client.Config.MemberID, Source: source, OnTime: s.onTime, Periods: s.ListPeriods(now)}
 		if source == activity.ScreenAudio && (u.ScreenAudio == nil || u.ScreenAudio.AudibleTime == 0) {
 			report.OnTime = 0
-		} else if source == activity.ScreenAudio {
-			report.OnTime = max(s.onTime, u.ScreenAudio.firstFrameTime)
 		}
 		reports = append(reports, report)
 	}

@@ -63,6 +63,9 @@ type Writer struct {
 	segmentSize uint64
 	// bufferedDuration is the end of the latest frame, and storedDuration that of the latest stored one.
 	bufferedDuration, storedDuration time.Duration
+	// syncedDuration is the same for the frames that survive a power loss.
+	syncedDuration time.Duration
+	needsSync      bool
 }
 
 // NewWriter returns a Writer of VP8 or Opus to an empty file.
@@ -114,8 +117,21 @@ func (w *Writer) Flush() error {
 			CueTime: cluster.Timecode, CueTrackPositions: []webm.CueTrackPosition{{CueTrack: trackNumber, CueClusterPosition: position}},
 		})
 	}
-	w.storedDuration = w.bufferedDuration
+	w.storedDuration, w.needsSync = w.bufferedDuration, true
 	return w.writeHeader(unknownSize, 0)
+}
+
+// Sync flushes, and waits until the disk has the file. If that fails, the frames since the previous Sync count as lost.
+func (w *Writer) Sync() error {
+	if err := w.Flush(); err != nil || !w.needsSync {
+		return err
+	}
+	if err := w.file.Sync(); err != nil {
+		w.storedDuration = w.syncedDuration
+		return err
+	}
+	w.syncedDuration, w.needsSync = w.storedDuration, false
+	return nil
 }
 
 // Close flushes, adds the cues, and closes the file. It attempts each step even if an earlier one fails.

@@ -67,3 +67,20 @@ func TestMembersAreToldWhileNoMediaReachesTheRecorder(t *testing.T) {
 		m.WaitUntil(takeoverDeadline, "a guest sees the end of the stall", func() bool { return !isStalled() })
 	})
 }
+
+func TestRecorderWithAHungDiskIsReplacedFromItsLastWrite(t *testing.T) {
+	runInBothLayouts(t, func(t *testing.T, m *meeting) {
+		recorder := m.startWithOnlyRecorder()
+		m.Loop.RunFor(10 * time.Second)
+		hangTime := m.Loop.Now()
+		m.Loop.RunEvery(10*time.Millisecond, func() { recorder.WriteDelay = m.Loop.Now().Sub(hangTime) })
+		m.WaitUntil(10*time.Second, "a guest sees the stall", func() bool { return m.guests[0].RoomState.IsRecorderStalled })
+		m.Loop.RunFor(15 * time.Second)
+		successor := m.waitForRecorder(m.serveRecordings(), 1, takeoverDeadline)
+		m.WaitUntil(2*time.Second, "the successor has a status", func() bool { return successor.RecorderStatus.PredecessorAgeMillis != 0 })
+		age, expected := time.Duration(successor.RecorderStatus.PredecessorAgeMillis)*time.Millisecond, m.Loop.Now().Sub(hangTime)
+		if (age - expected).Abs() > 200*time.Millisecond {
+			t.Errorf("the predecessor's age is %s, expected %s", age, expected)
+		}
+	})
+}

@@ -18,8 +18,8 @@ const (
 	recorderTakeoverTimeout, recorderTimeout = 2 * time.Second, 4 * time.Second
 	// After recorderMediaTimeout without media, another recorder may replace one that still has signalling.
 	recorderMediaTimeout = 3500 * time.Millisecond
-	// maxMediaSignAge is how long a failed recorder in a further section can still seem to acknowledge its media.
-	maxMediaSignAge = 2500 * time.Millisecond
+	// A recorder whose disk is over maxRecorderWriteDelay behind counts as one without media.
+	maxRecorderWriteDelay = 5 * time.Second
 	// A recorder that still answers after recorderStallTimeout without media is stalled. A silent one loses its entry instead.
 	recorderStallTimeout = 2 * time.Second
 	// aliveWriteInterval is how often roster.RecorderTimes.AliveTime is stored. After a change of the owner, the gap
@@ -38,9 +38,9 @@ type recorderState struct {
 	heardTime eventloop.RunningTime
 	// mediaTime is the same for the signs of its media alone.
 	mediaTime eventloop.RunningTime
-	// aliveTime is until when it has certainly lived, or 0. A sign of its media is up to maxMediaSignAge old.
-	aliveTime                         eventloop.WallTime
-	isStatusPending, isRemovalPending bool
+	// aliveTime is until when it has certainly written on schedule, or 0.
+	aliveTime                                        eventloop.WallTime
+	isDiskStalled, isStatusPending, isRemovalPending bool
 }
 
 // RecorderMedia is a Media that can belong to a recorder.
@@ -67,10 +67,12 @@ func (r *Room) HasRecorderMedia() bool {
 func (r *Room) updateRecorderSigns(recorder *Member) (now eventloop.RunningTime) {
 	state, now := &r.recording.recorder, r.service.config.GetRunningTime()
 	if state.id != recorder.state.Record.ID {
-		state.id, state.heardTime, state.mediaTime, state.aliveTime = recorder.state.Record.ID, now, now, 0
+		state.id, state.heardTime, state.mediaTime, state.aliveTime, state.isDiskStalled = recorder.state.Record.ID, now, now, 0, false
 	}
 	if recorder.hasRecorderMedia() {
-		state.heardTime, state.mediaTime, state.aliveTime = now, now, max(state.aliveTime, r.loop.GetWallTime().Add(-maxMediaSignAge))
+		if state.heardTime = now; !state.isDiskStalled {
+			state.mediaTime = now
+		}
 	}
 	return now
 }
@@ -97,7 +99,7 @@ func (r *Room) getRecorderTimes() roster.RecorderTimes {
 func (r *Room) superviseRecorder(recorder *Member) {
 	r.sendRecorderStatus()
 	state, now := &r.recording.recorder, r.updateRecorderSigns(recorder)
-	if recorder.hasRecorderMedia() {
+	if recorder.hasRecorderMedia() && !state.isDiskStalled {
 		moderation.StageRecorderStall(r.writer, recorder.state.Record.ID, false)
 	}
 	if times := r.getRecorderTimes(); times.AliveTime.Sub(r.writer.GetRecorderTimes().AliveTime) >= aliveWriteInterval {
@@ -183,7 +185,9 @@ func (r *Room) handleRecordingAck(applied *wire.Applied) {
 	case recorder == nil || m == nil || m.state.Record.RequestID != applied.RequestID:
 	case m == recorder:
 		now := r.updateRecorderSigns(recorder)
-		state.heardTime, state.aliveTime = now, r.loop.GetWallTime()
+		writeDelay := time.Duration(applied.WriteDelayMillis) * time.Millisecond
+		state.heardTime, state.aliveTime = now, r.loop.GetWallTime().Add(-writeDelay)
+		state.isDiskStalled = writeDelay > maxRecorderWriteDelay
 		if !r.isFollower() && now.Sub(state.mediaTime) >= recorderStallTimeout {
 			moderation.StageRecorderStall(r.writer, id, true)
 		}

@@ -71,6 +71,8 @@ type Client struct {
 	RoomState     protocol.RoomState
 	Audience      protocol.Audience
 	Reactions     []protocol.Reactions
+	// WriteDelay is that of a recorder's disk.
+	WriteDelay time.Duration
 	// RecorderStatus is the latest, or nil.
 	RecorderStatus *protocol.RecorderStatus
 	// Changes holds the roster changes applied, and Data the messages received.
@@ -408,6 +410,7 @@ func (c *Client) acknowledgeChanges(changes []protocol.RosterChange) {
 func (c *Client) sendApplied(rosterVersion uint64) {
 	if !c.OmitsApplied {
 		applied := &protocol.Applied{RosterVersion: rosterVersion, IsConfirmed: c.isAttached && !c.IsProvisional, HasLeft: c.HasLeft}
+		applied.WriteDelayMillis = uint32(c.WriteDelay.Milliseconds())
 		c.socket.Send(protocol.ClientMessage{Applied: applied})
 	}
 }
