@@ -78,7 +78,7 @@ application.post('/webhook', express.raw({ type: '*/*' }), (request, response) =
   } catch (error) {
     return response.status(401).send(String(error));
   }
-  if (event.member) {
+  if (event.member && event.member.identity !== 'steadycall:recorder') {
     // An event can arrive twice or late. Versions are comparable within one generation.
     const latest = eventsByIdentity.get(event.member.identity);
     if (latest?.generation !== event.generation || latest.rosterVersion < event.rosterVersion)

@@ -47,12 +47,21 @@ func (p audioPacket) follows(other audioPacket) bool {
 	return p.Slot == other.Slot && tickCount > 0 && tickCount < profile.AudioClockRate
 }
 
-func (t *track) queueAudio(packet audioPacket) {
+// queueAudio discards what was captured before noticeTime.
+func (t *track) queueAudio(packet audioPacket, noticeTime time.Duration) {
 	index := len(t.audio.pending)
 	for index > 0 && t.audio.pending[index-1].follows(packet) {
 		index--
 	}
-	t.audio.pending = slices.Insert(t.audio.pending, index, packet)
+	pending := slices.Insert(t.audio.pending, index, packet)
+	// A node dates a new stream by its arrival, and corrects that at its sender's first report.
+	if index > 0 && !pending[0].continues(t.audio.previous) && packet.captureTime < pending[index-1].captureTime-maxAudioError {
+		for earlier := index - 1; earlier >= 0 && pending[earlier+1].follows(pending[earlier]); earlier-- {
+			tickCount := int32(packet.Timestamp - pending[earlier].Timestamp)
+			pending[earlier].captureTime = packet.captureTime - time.Duration(tickCount)*time.Second/profile.AudioClockRate
+		}
+	}
+	t.audio.pending = slices.DeleteFunc(pending, func(held audioPacket) bool { return held.captureTime < noticeTime })
 }
 
 // releaseAudio writes the packets that have waited for reorderDelay.

@@ -233,3 +233,20 @@ func TestPeriodSetAgreesWithABitmap(t *testing.T) {
 		}
 	}
 }
+
+func TestStartOfAStreamTakesItsCorrectedClock(t *testing.T) {
+	const latency = 400 * time.Millisecond
+	f := startFixture(t, protocol.Member{ID: 1, Identity: "ada", Publishing: protocol.Publishing{Microphone: true}})
+	f.runFor(time.Second, nil)
+	reportTime := f.now + 100*time.Millisecond
+	f.runFor(2*time.Second, func() {
+		audio := newAudio(1, f.now-latency)
+		if f.now < reportTime {
+			audio.CaptureTime = startTime.Add(f.now)
+		}
+		f.addInput(audio)
+	})
+	if count := f.checkTimes(f.finishRecording().Tracks[0], 0); count != 100 {
+		t.Errorf("%d packets are in the file, expected 100", count)
+	}
+}

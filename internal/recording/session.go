@@ -129,9 +129,8 @@ func (s *session) handleAudio(now time.Duration, frame *client.ReceivedAudio) {
 	if frame.IsScreen || t.audio.arrivalTime != 0 && now-t.audio.arrivalTime < maxSustainedGap {
 		s.lastAudioTimes[t] = now
 	}
-	if t.audio.arrivalTime = now; captureTime >= m.noticeTime {
-		t.queueAudio(audioPacket{frame, captureTime, now})
-	}
+	t.audio.arrivalTime = now
+	t.queueAudio(audioPacket{frame, captureTime, now}, m.noticeTime)
 }
 
 func (s *session) handleVideo(now time.Duration, frame *client.ReceivedVideo) error {

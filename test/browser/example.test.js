@@ -1,4 +1,5 @@
 import assert from 'node:assert/strict';
+import { spawn } from 'node:child_process';
 import { randomInt } from 'node:crypto';
 import { mkdtempSync, rmSync, writeFileSync } from 'node:fs';
 import { tmpdir } from 'node:os';
@@ -6,7 +7,7 @@ import { join } from 'node:path';
 import { test } from 'node:test';
 import { launchChromium, openPage } from './harness/browsers.js';
 import { Cluster } from './harness/cluster.js';
-import { REPOSITORY_DIRECTORY, startProcess, waitUntil } from './harness/process.js';
+import { buildCommand, REPOSITORY_DIRECTORY, startProcess, waitUntil } from './harness/process.js';
 
 const PASSWORD = 'example';
 const GUEST_NAME = '<b>Bao</b>';
@@ -69,6 +70,14 @@ test('the example application, from its tokens to its webhooks', async (context)
   assert.equal(await admitButton?.evaluate((button) => button.textContent), `Admit ${GUEST_NAME}`);
   await admitButton?.click();
   for (const page of [host, guest]) await page.waitForFunction(() => document.querySelector('video')?.videoWidth);
+
+  const credentials = ['--url', cluster.gatewayUrls[0], '--secrets.token-key-files', cluster.tokenKeyFile];
+  const room = await host.$eval('[name=room]', (input) => /** @type {HTMLInputElement} */ (input).value);
+  const recorder = spawn(buildCommand('cmd/steadycall'), ['record', room, '--output', directory, ...credentials]);
+  context.after(() => recorder.kill('SIGKILL'));
+  await guest.waitForSelector('#recording:not([hidden])::-p-text(is being recorded)');
+  recorder.kill('SIGKILL');
+  await guest.waitForSelector('#recording:not([hidden])::-p-text(is interrupted)');
 
   await guest.click('#leave');
   await waitForAttendance(`Dee not admitted, ${GUEST_NAME} left, Ada present`);

@@ -37,7 +37,13 @@ async function joinRoom() {
   room.on('trackPublished', (track) => tiles.append(track.attach()));
   room.on('trackUnpublished', (track) => track.attachedElements.forEach((video) => video.remove()));
   room.on('waitingParticipantsChanged', () => showGuests(room));
-  room.on('recordingChanged', (isRecording) => (recording.hidden = !isRecording));
+  const showRecording = () => {
+    recording.hidden = !room.isRecording && !room.isRecordingInterrupted;
+    recording.textContent = room.isRecordingInterrupted
+      ? 'The recording is interrupted, and can continue at any time.'
+      : 'This meeting is being recorded.';
+  };
+  room.on('recordingChanged', showRecording).on('roomStateChanged', showRecording);
   room.on('disconnected', (reason) => {
     status.textContent = `The call has ended: ${reason}.`;
     guests.replaceChildren();

@@ -101,6 +101,42 @@ func TestPausesAreProvenAndOutagesAreNot(t *testing.T) {
 	}
 }
 
+func TestSpeechThatIsSentLateIsNotProvenQuiet(t *testing.T) {
+	const latency = 400 * time.Millisecond
+	call, isSpeaking := newTestCall(t), false
+	speaker := call.addPausingSpeaker(&isSpeaking)
+	recorder := call.addClient(clientConfig{capabilities: datedRecorderCapabilities, up: goodLink, down: goodLink})
+	recorder.acceptsAnyMedia = true
+	call.loop.RunFor(time.Second)
+	call.loop.RunEvery(time.Second/audioFrameRate, func() {
+		speaker.sender.SendAudio(&uplink.AudioFrame{CaptureTime: call.loop.Now().Add(-latency), Level: 20, Data: append([]byte{0x78}, make([]byte, 79)...)})
+	})
+	call.loop.RunFor(latency)
+	recorder.expectQuiet(speaker, activity.Microphone, 5*time.Second, false)
+}
+
+func TestSourceThatComesOnAfterAnOutageCountsFromItsStart(t *testing.T) {
+	for delay, countsFromOutage := range map[time.Duration]bool{500 * time.Millisecond: true, 5 * time.Second: false} {
+		call, isSpeaking := newTestCall(t), false
+		speaker := call.addPausingSpeaker(&isSpeaking)
+		speaker.participant.SetPublishing(protocol.Publishing{})
+		recorder := call.addClient(clientConfig{capabilities: datedRecorderCapabilities, up: goodLink, down: goodLink})
+		call.loop.RunFor(2 * time.Second)
+		expected := call.loop.Now()
+		speaker.dropsRTCP = true
+		call.loop.RunFor(4 * time.Second)
+		speaker.dropsRTCP = false
+		if call.loop.RunFor(delay); !countsFromOutage {
+			expected = call.loop.Now()
+		}
+		speaker.participant.SetPublishing(protocol.Publishing{Microphone: true})
+		call.loop.RunFor(time.Second)
+		if actual := recorder.activities[len(recorder.activities)-1].OnTime; actual.Sub(expected).Abs() > 200*time.Millisecond {
+			t.Errorf("with a delay of %s the source is on from %s, expected %s", delay, actual.Sub(testStartTime), expected.Sub(testStartTime))
+		}
+	}
+}
+
 func TestOnlyAnIdleScreenIsProvenIdle(t *testing.T) {
 	call := newTestCall(t)
 	screen := startScreenUntil(call, 8*time.Second)

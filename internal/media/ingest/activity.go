@@ -13,12 +13,15 @@ import (
 )
 
 const (
-	// maxSendDelay is how long after its capture a frame may leave a sender whose link has no queue.
-	maxSendDelay = 200 * time.Millisecond
+	// maxSendDelay is how long after its capture a frame may leave a sender whose link has no queue, unless its
+	// previous frames took longer. It may then take maxDelayRise more than those.
+	maxSendDelay, maxDelayRise = 200 * time.Millisecond, 100 * time.Millisecond
 	// audioRepairTimeout outlasts the requests for a missing audio frame.
 	audioRepairTimeout = 350 * time.Millisecond
 	// maxCameraInterval is the longest between the pictures of a working camera.
 	maxCameraInterval = 2 * time.Second
+	// A source that comes on within maxUpdateLag of an outage of over minOutage may have been turned on in it.
+	minOutage, maxUpdateLag = time.Second, 3 * time.Second
 	// A sender may discard pictures, without a trace in its packets, for congestionMemory after its link has had a standing queue.
 	congestionMemory = time.Second
 )
@@ -29,6 +32,8 @@ type uplinkActivity struct {
 	sources [activity.SourceCount]sourceActivity
 	// arrivalTime is that of the client's latest packet, as of the previous tick.
 	arrivalTime eventloop.Time
+	// outageStart and outageEnd are those of the latest outage.
+	outageStart, outageEnd eventloop.Time
 	// congestionTime is when the uplink last had a standing queue.
 	congestionTime eventloop.Time
 }
@@ -43,6 +48,8 @@ type sourceActivity struct {
 	ssrc        uint32
 	sequence    int64
 	missingTime eventloop.Time
+	// delay is the time from the capture of the latest frames until they were taken.
+	delay time.Duration
 	// cadences has one element for each layer of a video.
 	cadences [profile.CameraLayerCount]activity.Cadence
 }
@@ -58,12 +65,19 @@ func (u *Uplink) UpdateActivity(now eventloop.Time, isNeeded bool) {
 	}
 	a := u.activity
 	isInterrupted := a.hasInputGap()
+	if a.arrivalTime != 0 && u.client.ArrivalTime.Sub(a.arrivalTime) > minOutage {
+		a.outageStart, a.outageEnd = a.arrivalTime, now
+	}
+	onTime := now
+	if now.Sub(a.outageEnd) < maxUpdateLag {
+		onTime = a.outageStart
+	}
 	// Only RTP packets measure the queue, so that of a sender without any drains unseen.
 	queueDelay := max(u.steering.getQueueDelay()-now.Sub(u.steering.updateTime), 0)
 	if a.arrivalTime = u.client.ArrivalTime; queueDelay > standingQueueDelay {
 		a.congestionTime = now
 	}
-	provenTime := a.arrivalTime.Add(-u.GetRTT()/2 - queueDelay - maxSendDelay)
+	minProofDelay := u.GetRTT()/2 + queueDelay + maxSendDelay
 	isOn := [...]bool{u.Microphone.IsPublished, u.tracks[0].isPublished, u.tracks[1].isPublished, u.tracks[1].isPublished}
 	for source := range activity.SourceCount {
 		s := &a.sources[source]
@@ -71,7 +85,7 @@ func (u *Uplink) UpdateActivity(now eventloop.Time, isNeeded bool) {
 			*s = sourceActivity{}
 			continue
 		}
-		if s.onTime = cmp.Or(s.onTime, now); isInterrupted {
+		if s.onTime = cmp.Or(s.onTime, onTime); isInterrupted {
 			s.Interrupt()
 		}
 		var isSettled bool
@@ -87,10 +101,13 @@ func (u *Uplink) UpdateActivity(now eventloop.Time, isNeeded bool) {
 			isSettled = source == activity.Screen && !a.isCongested(now) && !slices.ContainsFunc(u.streams[1][:], (*VideoStream).hasPendingFrame)
 		}
 		if isSettled && a.arrivalTime != 0 {
-			s.ExtendPeriod(a.arrivalTime, provenTime)
+			s.ExtendPeriod(a.arrivalTime, a.arrivalTime.Add(-max(minProofDelay, s.delay+maxDelayRise)))
 		}
 	}
 }
+
+// sampleDelay follows a rise slowly, so that one late frame does not delay the proof of the pause after it.
+func (s *sourceActivity) sampleDelay(delay time.Duration) { s.delay = min(delay, s.delay+maxDelayRise/4) }
 
 // hasInputGap reports whether the client has returned from an outage since the previous tick.
 func (a *uplinkActivity) hasInputGap() bool {
@@ -133,6 +150,7 @@ func (s *sourceActivity) addAudioFrames(now eventloop.Time, m *Microphone) (isSe
 		}
 		s.AddFrame(activity.Frame{Start: f.CaptureTime, End: f.CaptureTime.Add(opus.GetDuration(f.Data)), FollowsLoss: followsLoss, IsQuiet: f.isQuiet})
 		s.sequence, s.missingTime = sequence, 0
+		s.sampleDelay(now.Sub(f.CaptureTime))
 	}
 	return true
 }
@@ -157,6 +175,7 @@ func (a *uplinkActivity) addPicture(stream *VideoStream, captureTime eventloop.T
 		if source == activity.Camera && captureTime.Sub(s.GetFrameEnd()) > maxCameraInterval {
 			s.Interrupt()
 		}
+		s.sampleDelay(now.Sub(captureTime))
 		s.AddFrame(activity.Frame{Start: captureTime, End: captureTime, FollowsLoss: !isContiguous && previousTime != 0, IsRegular: isRegular})
 	}
 	// An encoder can skip a picture in one layer alone.

@@ -98,6 +98,26 @@ func TestMoreSoundsThanDecodersAreMixedAtTheirTimes(t *testing.T) {
 	}
 }
 
+func TestUndecodableOrNarrowVideoLeavesTheOthersComposed(t *testing.T) {
+	var tracks []*recording.Track
+	for _, name := range []string{"white.webm", "corrupt.webm", "narrow.webm", "wide.webm"} {
+		tracks = append(tracks, &recording.Track{Identity: name, Source: recording.SourceCamera, File: name, DurationMillis: 1000})
+	}
+	directory := newRecording(t, 1000, tracks...)
+	runFFmpeg(t, "-i", filepath.Join(directory, "white.webm"), "-c", "copy", "-bsf:v", "noise=amount=1", filepath.Join(directory, "corrupt.webm"))
+	for name, size := range map[string]string{"narrow.webm": "4x1080", "wide.webm": "1920x4"} {
+		runFFmpeg(t, "-f", "lavfi", "-i", "color=white:"+size+":r=2:d=1", "-c:v", "libvpx", filepath.Join(directory, name))
+	}
+	outputPath, err := composeRecording(t, directory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	levels := runFFmpeg(t, "-i", "file:"+outputPath, "-vf", "crop=iw/2:ih/2:0:0,scale=1:1", "-f", "rawvideo", "-pix_fmt", "gray", "-")
+	if len(levels) != frameRate || levels[frameRate/2] < 200 {
+		t.Errorf("the first cell has the levels %v, expected %d white ones", levels, frameRate)
+	}
+}
+
 func TestFailureNamesItsFileAndLeavesNoOutput(t *testing.T) {
 	for _, source := range []recording.Source{recording.SourceCamera, recording.SourceMicrophone} {
 		for _, name := range []string{"manifest.json", "absent.webm", "../white.webm"} {

@@ -27,8 +27,8 @@ func (m *lastMessage) Write(data []byte) (int, error) {
 
 // startDecoder decodes the file at path, which has format, with the given options of its output.
 func startDecoder(ctx context.Context, path, format string, outputArguments ...string) (*decoder, error) {
-	// A new filter graph at each change of a picture's size would lose frames.
-	inputArguments := []string{"-filter_threads", "1", "-threads", "1", "-reinit_filter", "0", "-f", format, "-i", "file:" + path}
+	// A new filter graph at each change of a picture's size would lose frames. A publisher can send any share of undecodable ones.
+	inputArguments := []string{"-max_error_rate", "1", "-filter_threads", "1", "-threads", "1", "-reinit_filter", "0", "-f", format, "-i", "file:" + path}
 	d := &decoder{path: path, command: newCommand(ctx, slices.Concat(inputArguments, outputArguments, []string{"-threads", "1", "pipe:1"})...)}
 	d.command.Stderr = &d.log
 	output, err := d.command.StdoutPipe()

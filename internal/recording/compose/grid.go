@@ -157,7 +157,8 @@ type player struct {
 }
 
 func startPlayer(ctx context.Context, video file, size image.Point) (*player, error) {
-	filter := fmt.Sprintf("scale=%d:%d:force_original_aspect_ratio=decrease:force_divisible_by=2:eval=frame,pad=%[1]d:%[2]d:-1:-1:eval=frame", size.X, size.Y)
+	// Each side is even, and has at least 2 pixels.
+	filter := fmt.Sprintf("scale='max(2,trunc(min(%d,%d*a)/2)*2)':'max(2,trunc(min(%[2]d,%[1]d/a)/2)*2)':eval=frame,pad=%[1]d:%[2]d:-1:-1:eval=frame", size.X, size.Y)
 	started, err := startDecoder(ctx, video.path, "webm", "-vf", filter, "-pix_fmt", "yuv420p", "-c:v", "rawvideo", "-enc_time_base", "1:1000", "-f", "matroska")
 	if err != nil {
 		return nil, err

@@ -52,7 +52,7 @@ func (s *Sender) SendAudio(frame *AudioFrame) {
 		packet.head = audio.appendRedundancy(packet.head, header.Timestamp, frame.Data)
 	}
 	packet.head = append(packet.head, frame.Data...)
-	audio.wasVoice = frame.IsVoice
+	audio.wasVoice, stream.latency = frame.IsVoice, s.loop.Now().Sub(frame.CaptureTime)
 	stream.nextToSend++
 	stream.countPacket(len(packet.head) - headerSize)
 	if s.config.OmitsAudioTransportSequence {

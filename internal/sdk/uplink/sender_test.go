@@ -36,6 +36,7 @@ type testUplink struct {
 	dropsPackets  bool
 	target        EncoderTarget
 	keyframeCount int
+	reportCount   int
 	frame         VideoFrame
 }
 
@@ -98,7 +99,7 @@ func (u *testUplink) SendRTP(data []byte) {
 	}
 }
 
-func (u *testUplink) SendRTCP([]byte) {}
+func (u *testUplink) SendRTCP([]byte) { u.reportCount++ }
 
 // collectPackets returns the packets that are sent in the next duration and satisfy isMatch.
 func (u *testUplink) collectPackets(duration time.Duration, isMatch func(rtppacket.Packet) bool) []rtppacket.Packet {
@@ -202,6 +203,18 @@ func TestMIDAndRIDEndAtTheFirstReport(t *testing.T) {
 	u.sendReport(rtppacket.ReportBlock{})
 	if after := len(u.collectPackets(time.Second, hasIDs)); before < 29 || after != 0 {
 		t.Errorf("expected MID and RID on 30 packets and then none, actual %d and %d", before, after)
+	}
+}
+
+func TestLateStreamSendsItsFirstReportAtOnce(t *testing.T) {
+	for latency, expected := range map[time.Duration]int{0: 0, 400 * time.Millisecond: 1} {
+		u := newTestUplink(Config{}, 0, scenario.RateStep{Rate: 10 * bwe.Mbps})
+		u.SetPublishing(protocol.Publishing{Microphone: true})
+		u.loop.RunFor(time.Second)
+		u.SendAudio(&AudioFrame{CaptureTime: u.loop.Now().Add(-latency), Data: []byte("first")})
+		if u.loop.RunFor(200 * time.Millisecond); u.reportCount != expected {
+			t.Errorf("with a latency of %s: expected %d reports, actual %d", latency, expected, u.reportCount)
+		}
 	}
 }
 

@@ -1,0 +1,44 @@
+# Undoing the easings
+
+## Problem
+
+Tests had been loosened after they failed, without a change of the product (K52 to K64 in [known-bugs.md](known-bugs.md)). In the browser tests, 50 ms of late timers excused a gap of any length, and the page's own stalls counted.
+
+## What measures a stall
+
+| Option | Verdict |
+|---|---|
+| Late timers in the pages | Removed. The product can cause them. |
+| Late timers in the test's process alone | Rejected without a run. The scheduler favours a thread that sleeps, so it can be on time while a browser starves. |
+| **The kernel's counters: `/proc/pressure/cpu` and stolen time, and a late sample for a paused machine** | Chosen. They are averages over the busy cores, so a stall of one core counts only in part. On a saturated host they approach the whole interval, and the limits then check little. |
+
+## Replaced tests
+
+| Test | Before | Now |
+|---|---|---|
+| Every browser takeover (K52) | Any gap passed after 50 ms of stalls. 500 ms excused a failed takeover, a second peer connection, and `media-unreachable`. | The gap less the measured stall within it keeps the limit. The others always fail. |
+| A needless rejoin in a browser | Excused by 50 ms of stalls | The stall adds to the gap that must precede it. A loss of signalling in the burst test always fails. |
+| A second takeover in `call-records.test.js` | Any number, after 500 ms of stalls in the whole call | One for each second that had 300 ms |
+| Rejoin requests (K53) | Counted in timer ticks from the last packet | Real time from the fault, less the stall |
+| Process tests with `load` (K54) | A late generator excused an invalid run, any rejoin, low quality and a missing section. | Only if the kernel also reports 50 ms of stalls within 250 ms. A new session always fails. This is a condition and no subtraction, since those are counts. |
+| `search --regions` (K57) | 32 s to recover | 12 s. One of 400 new schedules then failed. |
+| `hasUnwitnessedRollback` (K59) | Any rollback of one disk, and an end of each process at any time | Every disk is lost, and each process is absent during the rollback and restarts after it. |
+| `hasSpread` (K59) | Any later fault of one gateway skipped the check for revivals. | Only faults of every gateway do. `TestRevivalInADestroyedRoom` has both cases. |
+| Promise 4 in the search | Each node alone | Also all nodes together. `load` cannot do that, since it sees arrival times. |
+
+## Marked tests that passed (K64)
+
+Eleven marked cases passed on their own seed. On other seeds:
+
+| Case | Result | Change |
+|---|---|---|
+| Four open findings of the search | They fail again within 12 seeds. | Each open finding runs on up to 60 seeds. |
+| `second-rejoin-late-on-lossy-link`, `tile-paused-beside-screen-in-partition` | Their failure shows on none of 60 and 30 seeds. The first was a second rejoin, which [no longer restarts ICE](harmless-rejoins.md). We did not find out what fixed the second. | Ordinary regression tests |
+| Two owners' bitrate | 160 seeds pass. The search's new check found 111% in another schedule. | That schedule is the marked test. |
+| A size limit on every node | One of 12 seeds fails. | 24 seeds |
+| A camera whose downlink is out | The video now lasts about 19 s, not 6, since the client keeps its session. | A test of 15 s on 8 seeds, and a marked one of 25 s |
+| Layer switches of fallback clients | 2.5 to 2.7 a minute on four other seeds, against the limit of 3 | Unmarked. We did not find out which change lowered it from 3.1. |
+
+## Not undone
+
+The simulated operator still acts within a second (K58), but only after a loss of the store's data or a restart of every member. The fallback picture still ends promise 3's video gap in `sim` and `load` (K60). `experiments/regions.test.js` stays outside CI (K61).
