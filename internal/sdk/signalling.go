@@ -80,6 +80,9 @@ type gatewayConnection struct {
 	fragmentTime eventloop.Time
 	// precedesEcho means that an earlier connection has delivered an echo since this one's Resume.
 	precedesEcho bool
+	// expectationTimer is set from expectMessage until any message. isProbed means that it has caused its ping.
+	expectationTimer *eventloop.Timer
+	isProbed         bool
 }
 
 // mayHideLoss reports whether the owner that has sent joined may lack the message of such an echo.
@@ -99,6 +102,7 @@ func (c *gatewayConnection) HandleMessage(message *protocol.ServerMessage) {
 		return
 	}
 	c.messageTime = s.client.loop.Now()
+	c.expectationTimer.Stop()
 	switch {
 	case message.Error != nil:
 		s.client.handleError(c, message.Error)
@@ -206,7 +210,7 @@ func (s *signalling) dialGateway() {
 	s.dialTime, s.redialTime = now, eventloop.Never
 	s.dialTimer.Stop()
 	c := &gatewayConnection{signalling: s, dialTime: now, pingTime: now, messageTime: now}
-	c.checkTimer = client.loop.RunAfter(checkInterval, c.checkTimeouts)
+	c.checkTimer, c.expectationTimer = client.loop.RunAfter(checkInterval, c.checkTimeouts), client.loop.NewTimer(c.handleMissingMessage)
 	s.connections = append(s.connections, c)
 	message := client.buildFirstMessage(s.attempt)
 	c.Connection = client.environment.Dialer.Dial(s.attempt, c)
@@ -296,24 +300,28 @@ func (s *signalling) watchUpdate(sequence uint32) {
 	s.updateTimer.SetAfter(pollInterval)
 }
 
-// pollUpdate waits for a reply for about as long as another connection would take. The Ack itself may wait for the store.
+// pollUpdate waits for a reply for half of the three or more round trips that a connection takes. The Ack itself may wait for the store.
 func (s *signalling) pollUpdate() {
 	now := s.client.loop.Now()
 	if !s.isAttached || s.client.requests.pendingUpdate == nil || now.Sub(s.updateTime) >= signallingTimeout {
 		return
 	}
 	timeout, latest := max(s.attachDuration, probeInterval), s.connections[len(s.connections)-1]
-	isOverdue := s.unansweredTime != 0 && now.Sub(s.unansweredTime) >= min(timeout, replyTimeout)
+	isOverdue := s.unansweredTime != 0 && now.Sub(s.unansweredTime) >= min(max(s.attachDuration/2, probeInterval), replyTimeout)
 	// A load balancer may have chosen the hung gateway again.
 	isDialOverdue := !latest.isAttached() && latest.messageTime == latest.dialTime && now.Sub(s.dialTime) >= timeout
 	if isOverdue && (isDialOverdue || s.mayDial()) {
 		s.dialGateway()
 	}
-	// During a silence the supervisor probes, and a ping from here would displace its report.
+	s.probeUnlessSilent()
+	s.updateTimer.SetAfter(pollInterval)
+}
+
+// probeUnlessSilent leaves the pings during a silence to the supervisor, whose report they would displace.
+func (s *signalling) probeUnlessSilent() {
 	if s.client.session == nil || !s.client.supervisor.isSilent() {
 		s.probeGateway(false, false)
 	}
-	s.updateTimer.SetAfter(pollInterval)
 }
 
 // mayDial is false while the fragments of a Joined arrive, since a later attempt would start it again.
@@ -341,6 +349,7 @@ func (s *signalling) replaceConnections() {
 func (s *signalling) closeConnections(start, end int) {
 	for _, c := range s.connections[start:end] {
 		c.checkTimer.Stop()
+		c.expectationTimer.Stop()
 		c.Close()
 	}
 	s.connections = slices.Delete(s.connections, start, end)

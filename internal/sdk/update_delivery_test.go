@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -57,7 +56,6 @@ func TestRepeatedUpdateDoesNotRestartTheProbes(t *testing.T) {
 }
 
 func TestUnmuteOnASlowLinkBypassesAHungGatewayWithinOneSecond(t *testing.T) {
-	expectedfailure.Mark(t, "a node forwards a source only after its update, which waits for a timeout and a further connection")
 	const attachDuration = 600 * time.Millisecond
 	f := newFixture(t)
 	f.client.publishing, f.client.config.Publishing = protocol.Publishing{}, protocol.Publishing{}

@@ -223,3 +223,46 @@ test('a new session dials after 200 ms, unless its gateway has sent any message'
     context.mock.timers.reset();
   }
 });
+
+test('an expected message leaves only a gateway that answers no ping', (context) => {
+  for (const isAnswering of [false, true]) {
+    const { signalling, sockets, runTimersFor } = joinRoom(context);
+    signalling.expectMessage();
+    runTimersFor(950);
+    assert.deepEqual(sockets[0].messageNames, ['resume', 'ping']);
+    assert.equal(sockets.length, 1);
+    if (isAnswering) sockets[0].receive({ heartbeat: {} });
+    runTimersFor(100);
+    assert.equal(sockets.length, isAnswering ? 1 : 2);
+    context.mock.timers.reset();
+  }
+});
+
+test('slow gateways get one dial for all expected messages', (context) => {
+  const { signalling, sockets, runTimersFor } = joinRoom(context);
+  for (let index = 0; index < 10; index++) {
+    signalling.expectMessage();
+    runTimersFor(2000);
+    const socket = sockets[sockets.length - 1];
+    if (socket.readyState === FakeSocket.CONNECTING) {
+      socket.finishHandshake();
+      socket.receive({ joined: {} });
+    } else socket.receive({ heartbeat: { ownerAlive: true } });
+  }
+  assert.equal(sockets.length, 2);
+});
+
+test('an unmute on a slow link bypasses a hung gateway within 1 s', (context) => {
+  const attachDurationMs = 600;
+  const { signalling, sockets, runTimersFor } = joinRoom(context);
+  signalling.open();
+  runTimersFor(attachDurationMs);
+  const socket = sockets[1];
+  socket.finishHandshake();
+  socket.receive({ joined: {} });
+  runTimersFor(1000);
+  const socketCount = sockets.length;
+  signalling.send(UNMUTE);
+  runTimersFor(1000 - attachDurationMs);
+  assert.equal(sockets.length, socketCount + 1);
+});

@@ -34,6 +34,7 @@ async function startSupervisor(context, allowsEdits = true) {
       sendRejoin: ignore,
       redialIfStalled: ignore,
       dialIfGatewayIsSilent: ignore,
+      expectMessage: ignore,
     }),
     handleReceivers: ignore,
     handleSample: ignore,

@@ -53,6 +53,7 @@ class Listener {
   #timers = [];
   /** @type {((message: object) => void) | undefined} */
   #postBeacon;
+  expectedMessageCount = 0;
   supervisor = new MediaSupervisor({
     send: ({ answer }) => void (answer && this.answers.push(answer)),
     getSignalling: () => ({
@@ -61,6 +62,7 @@ class Listener {
       probeGateway: () => {},
       redialIfStalled: () => {},
       dialIfGatewayIsSilent: () => {},
+      expectMessage: () => void this.expectedMessageCount++,
     }),
     handleRejoinStart: (cause) => this.events.push(cause),
     handleRejoinEnd: () => this.events.push('end'),
@@ -580,4 +582,14 @@ test('undecodable video causes no further rejoin for a sample between the two co
   video.framesDecoded++;
   await listener.runFor(10_000);
   assert.deepEqual([listener.requests, listener.events], [[], []]);
+});
+
+test('a subscription and the first beacon of a new owner each expect a message from the gateway', async (context) => {
+  const listener = await Listener.start(context, {});
+  assert.equal(listener.expectedMessageCount, 0);
+  listener.followTakeover();
+  await listener.runFor(500);
+  assert.equal(listener.expectedMessageCount, 1);
+  listener.supervisor.handleSubscription();
+  assert.equal(listener.expectedMessageCount, 2);
 });

@@ -71,6 +71,7 @@ async function startRouter(context, hasTransforms) {
   connection.dispatchEvent(Object.assign(new Event('track'), { receiver }));
   router.setReceivers([receiver]);
   return {
+    router,
     errorCodes,
     sources,
     /** @param {any} [tile] */
@@ -262,3 +263,19 @@ test(
     assert.equal(screen.isPlaying, false);
   },
 );
+
+test('a keyframe is reported if its tile is paused, or is listed in another slot', async (context) => {
+  const { router, assignSlot, outputKeyframe } = await startRouter(context, true);
+  let unlistedCount = 0;
+  router.handleUnlistedKeyframe = () => void unlistedCount++;
+  const tile = createTile();
+  assignSlot(tile);
+  await outputKeyframe(0);
+  assert.equal(unlistedCount, 0);
+  tile.pauseReason = 'downlink';
+  await outputKeyframe(9000);
+  assert.equal(unlistedCount, 1);
+  tile.pauseReason = undefined;
+  await outputKeyframe(18_000, MEMBER_ID + 1);
+  assert.equal(unlistedCount, 2);
+});

@@ -30,7 +30,7 @@ const UNREACHABLE_TIMEOUT_MS = 4500;
 /**
  * @typedef {object} MediaHandler
  * @property {SendMessage} send
- * @property {() => Pick<Signalling, 'reachesOwner' | 'sendRejoin' | 'probeGateway' | 'dialIfGatewayIsSilent' | 'redialIfStalled'> | undefined} getSignalling
+ * @property {() => Pick<Signalling, 'reachesOwner' | 'sendRejoin' | 'probeGateway' | 'dialIfGatewayIsSilent' | 'redialIfStalled' | 'expectMessage'> | undefined} getSignalling
  * @property {(source: Source) => MediaStreamTrack | null} getLocalTrack
  * @property {() => MediaStreamTrack | null} [getScreenAudioTrack]
  * @property {(connection: RTCPeerConnection, layout: Layout) => Promise<void>} prepareConnection
@@ -67,6 +67,7 @@ export class MediaSupervisor {
   #isReadingBeacons = false;
   #packetTime = 0;
   #beaconTime = 0;
+  #beaconSsrc = 0;
   #sessionStartTime = 0;
   /** False while #packetTime is that of the session's first offer. */
   #hasPacket = false;
@@ -147,6 +148,7 @@ export class MediaSupervisor {
 
   handleSubscription() {
     this.#watchdog.handleSubscription(performance.now());
+    this.#handler.getSignalling()?.expectMessage();
   }
 
   handleSignallingLoss() {
@@ -214,6 +216,9 @@ export class MediaSupervisor {
       if (session.isClosed) return;
       this.#beaconTime = performance.now();
       this.#recordPacket(this.#beaconTime);
+      // The gateway may have failed with the previous owner, and only its messages end the pause of a tile.
+      if (this.#beaconSsrc !== 0 && ssrc !== this.#beaconSsrc) this.#handler.getSignalling()?.expectMessage();
+      this.#beaconSsrc = ssrc;
       watchdog.handleBeacon(time, ssrc, beacon, this.#limitPausedTiles(monitor.getReception(time, ssrc, beacon)));
     };
     /** @type {SessionHandler} */

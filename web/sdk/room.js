@@ -254,6 +254,7 @@ export class Room extends RoomCommands {
     for (const type of PAGE_EVENT_TYPES) globalThis.addEventListener?.(type, this.#handlePageTransition);
     this.#membership.signalling.open();
     this.#members.slotRouter.startGate();
+    this.#members.slotRouter.handleUnlistedKeyframe = () => this.#membership?.signalling.expectMessage();
     const worker = this.#media.startWorker();
     this.#members.subscriber.canReadParity = () => worker.canReadBeacons;
     this.#setState('connecting');

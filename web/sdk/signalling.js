@@ -24,6 +24,8 @@ const NEW_SESSION_REPLY_TIMEOUT_MS = 200;
  * for the owner. The earlier connections stay open, so a slow link or a slow lookup loses no progress.
  */
 const DIAL_INTERVAL_MS = 1000;
+/** Follows each further connection. An expected message then causes no dial, which would add to a burst of resumes. */
+const REDIAL_COOLDOWN_MS = 30_000;
 /** The interval at which the gateway of an unacknowledged Update is checked. */
 const UPDATE_POLL_INTERVAL_MS = 50;
 /** The data rate, in bytes a second, above which a bulk transfer is in progress. Chat stays below it. */
@@ -114,6 +116,8 @@ export function isFromLiveOwner({ error, heartbeat }) {
  * @property {number} fragmentTime When the latest fragment arrived.
  * @property {boolean} [precedesEcho] Whether an earlier connection has delivered an echo since this one's Resume.
  * @property {SilenceTimer} silenceTimer
+ * @property {boolean} [isMessageExpected] From `expectMessage` until any message.
+ * @property {SilenceTimer} expectationTimer
  * @property {ReturnType<typeof setInterval>} [pingTimer]
  */
 
@@ -271,6 +275,7 @@ export class Signalling {
       hasMessage: false,
       fragmentTime: -Infinity,
       silenceTimer: new SilenceTimer(),
+      expectationTimer: new SilenceTimer(),
     };
     this.#connections.push(connection);
     socket.onopen = () => this.#startConnection(connection, attempt);
@@ -339,19 +344,40 @@ export class Signalling {
 
   /**
    * Probes the gateway after an Update, since the node discards a source until it knows that it is on. It waits
-   * for a reply for about as long as another connection would take. The Ack itself may wait for the store.
+   * for a reply for half of the three or more round trips that a connection takes. The Ack itself may wait for the store.
    */
   #watchUpdate() {
     clearTimeout(this.#updateTimer);
     this.#updateTimer = setTimeout(() => {
       const now = performance.now();
       if (!this.isJoined || now - this.#updateTime >= SILENCE_TIMEOUT_MS) return;
-      const timeoutMs = Math.min(Math.max(this.#attachDurationMs, PROBE_INTERVAL_MS), REPLY_TIMEOUT_MS);
+      const timeoutMs = Math.min(Math.max(this.#attachDurationMs / 2, PROBE_INTERVAL_MS), REPLY_TIMEOUT_MS);
       if (now - this.#unansweredTime >= timeoutMs) this.dialIfDue();
-      // A ping from here would displace a report of silence.
-      if (now - this.#silenceReportTime >= PROBE_INTERVAL_MS) this.probeGateway(false, false);
+      this.#probeUnlessSilent();
       this.#watchUpdate();
     }, UPDATE_POLL_INTERVAL_MS);
+  }
+
+  /** A ping from here would displace a report of silence. */
+  #probeUnlessSilent() {
+    if (performance.now() - this.#silenceReportTime >= PROBE_INTERVAL_MS) this.probeGateway(false, false);
+  }
+
+  /**
+   * Call it when a tile depends on the gateway's next message, and cannot wait for SILENCE_TIMEOUT_MS. A gateway
+   * that sends nothing for PROBE_INTERVAL_MS is pinged. If it remains silent, the client dials one other.
+   */
+  expectMessage() {
+    const connection = this.#joinedConnection;
+    if (!connection || connection.isMessageExpected) return;
+    if (this.#attempt > 1 && performance.now() - this.#dialTime < REDIAL_COOLDOWN_MS) return;
+    connection.isMessageExpected = true;
+    connection.expectationTimer.startTimeout(PROBE_INTERVAL_MS, () => {
+      this.#probeUnlessSilent();
+      connection.expectationTimer.startTimeout(Math.max(REPLY_TIMEOUT_MS, this.#attachDurationMs), () => {
+        if (this.#connections.length === 1 && performance.now() >= this.#transferEndTime) this.dialIfDue();
+      });
+    });
   }
 
   /**
@@ -471,8 +497,9 @@ export class Signalling {
   #closeConnections(connections) {
     this.#connections = this.#connections.filter((connection) => !connections.includes(connection));
     for (const connection of connections) {
-      const { socket, silenceTimer, pingTimer } = connection;
+      const { socket, silenceTimer, expectationTimer, pingTimer } = connection;
       silenceTimer.cancelTimeout();
+      expectationTimer.cancelTimeout();
       clearInterval(pingTimer);
       socket.onopen = socket.onmessage = socket.onclose = null;
       socket.close();
@@ -487,6 +514,8 @@ export class Signalling {
   #handleMessage(connection, message) {
     this.#restartSilenceTimer(connection);
     connection.hasMessage = true;
+    connection.isMessageExpected = false;
+    connection.expectationTimer.cancelTimeout();
     const { ack, data, error, joined, offer } = message;
     if (joined && this.#mayHideLoss(connection, joined)) {
       this.#closeConnections(this.#connections.slice(0, this.#connections.indexOf(connection)));

@@ -20,6 +20,8 @@ const IDLE_POLL_INTERVAL_MS = 100;
 export class SlotRouter {
   /** It takes the parity packets of the present session. */
   recovery = new FallbackRecovery();
+  /** Called for a keyframe whose tile the latest Slots message does not list as playing in that slot. */
+  handleUnlistedKeyframe = () => {};
   /** @type {(VideoSlot | undefined)[]} */
   #slots = [];
   /** @type {WeakMap<RTCRtpReceiver, VideoSlot>} */
@@ -69,7 +71,9 @@ export class SlotRouter {
       const isFallbackSlot = layout && getSlotIndex(transceiver) >= layout.videoSlotCount;
       const parity =
         isFallbackSlot && globalThis.VideoDecoder ? { recovery, slotIndex: getSlotIndex(transceiver) } : undefined;
-      this.#slotsByReceiver.set(receiver, new VideoSlot(receiver, gate, () => this.#routeTracks(), parity));
+      const slot = new VideoSlot(receiver, gate, () => this.#routeTracks(), parity);
+      slot.handleUnlistedKeyframe = () => this.handleUnlistedKeyframe();
+      this.#slotsByReceiver.set(receiver, slot);
     });
     return gate.started;
   }

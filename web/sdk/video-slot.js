@@ -83,6 +83,8 @@ function hasReachedTimestamp(frame, rtpTimestamp) {
 export class VideoSlot {
   /** Without the gate, the SDK learns of a change of member only after the track has output it. Such a slot never plays. */
   isGated;
+  /** That of the SlotRouter. */
+  handleUnlistedKeyframe = () => {};
   /** The only member whose frames the track can output, or 0 during a change of member. */
   #memberId = 0;
   #receiver;
@@ -281,6 +283,7 @@ export class VideoSlot {
     const { memberId, ssrc, rtpTimestamp, isMemberChange } = keyframe;
     this.#keyframeTime = performance.now();
     this.#latestKeyframe = { memberId, time: this.#keyframeTime };
+    if (this.#tile?.memberId !== memberId || this.#tile.pauseReason) this.handleUnlistedKeyframe();
     if (ssrc !== this.#timeline?.ssrc) {
       const id = getTimelineId(ssrc);
       this.#timeline = { id, ssrc, startTimestamp: rtpTimestamp, startTime: this.#keyframeTime, hasOutput: false };
