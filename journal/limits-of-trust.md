@@ -1,6 +1,6 @@
 # Three bugs that need another trust model, and three leads that are no bugs
 
-These were examined by reading and argument. No code was built for them.
+These were examined by reading and argument. Code was built only for K19.
 
 ## One host's secrets open the cluster (K10)
 
@@ -26,9 +26,19 @@ A first message index from the clock would only hide the checker's finding: no c
 
 ## A false acknowledgement of a removal (K19)
 
-Awaiting the other members instead needs an acknowledgement of someone else's leave, which no released SDK sends. Each removal after a crash would then answer 202 until the node is retired.
-Any one member who is offline would cause the same, and two modified clients could still keep talking. Only the cut-off node knows whom it serves, and a lease that ended its calls would stop media whenever the store is down.
-`retire` is the operator's proof that it serves nobody.
+`TestFalseAcknowledgementDoesNotConfirmARemoval` shows it: the cut-off owner still forwards the removed member to another, and the repeated removal answers 404. Two fixes were built, and both pass that test. Each ran against the 101 tests of `control` that concern restrictions.
+
+| Variant | Failed tests | Of 30 crashes of one host, requests that stay at 202 |
+|---|---|---|
+| `Ledger.HandleLeaveAck` ignores a leave that an exposure record may lack. | 29 | 21 |
+| `Room.recordLeaveAck` waits until every other member of that record has its media at this owner. It needs nothing from the SDKs. | 4 | 3 |
+
+The first is sound, but after any crash every removal and end answers 202 until the node restarts or is retired.
+
+The second fails whenever some other member is offline or hidden, although the removed client is honest. It also only narrows the hole. The other member's path is evidence of the present: it can be cut off a second later and rejoin at the old node, whose roster still has both. Two modified clients can talk at any time.
+The same holds for the other members' acknowledgements. Making them last needs a client that refuses an owner with an older roster, and so has no media in that partition.
+
+Neither was kept. Only the cut-off node knows whom it serves, and a lease that ended its calls would stop media whenever the store is down. `retire` is the operator's proof that it serves nobody.
 
 ## Leads
 

@@ -56,6 +56,27 @@ func TestEndGivesASlowReaderItsMessagesOrAGapBeforeItsLeave(t *testing.T) {
 	}
 }
 
+// The gateway holds the reader's backlog, so the new owner has sent it nothing.
+func TestEndAfterATakeoverGivesASlowReaderAGapBeforeItsLeave(t *testing.T) {
+	t.Parallel()
+	const messageCount = 4
+	c := controltest.New(t, controltest.Options{})
+	clients := startSlowReader(c, 1)
+	reader, sender := clients[0], clients[1]
+	sendNumberedData(c, sender, largestText[:30_000], messageCount, 0)
+	waitForDataCount(c, time.Second, messageCount, sender)
+	killRoomOwner(c)
+	c.Loop.RunFor(500 * time.Millisecond)
+	gateway := c.Gateways[0]
+	gateway.Run(func() { gateway.Gateway.EndRoom(room, controltest.MapPending(func(*protocol.Error) {})) })
+	c.WaitUntil(4*time.Second, "the reader sees its leave", func() bool {
+		return reader.HasLeft || !slices.ContainsFunc(reader.Members, func(m protocol.Member) bool { return m.ID == reader.MemberID })
+	})
+	if len(reader.DataGaps) != 1 {
+		t.Fatalf("the reader has %d of %d messages and %d gaps, expected 1 gap", len(reader.Data), messageCount, len(reader.DataGaps))
+	}
+}
+
 func TestMemberThatResumesAfterTheEndIsToldOfMissedMessages(t *testing.T) {
 	t.Parallel()
 	for _, absence := range []time.Duration{time.Second, 20 * time.Second} {

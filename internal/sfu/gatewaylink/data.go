@@ -208,13 +208,14 @@ func (c *Connection) SendDataThrough(lastIndex uint64) {
 }
 
 // EndData precedes a leave that the client has not requested. It gets its remaining messages, or a gap.
-func (c *Connection) EndData() {
-	if c.data.log == nil {
-		return
+// hasUnsentData applies only if the connection has not started to read.
+func (c *Connection) EndData(hasUnsentData bool) {
+	if log := c.data.log; log != nil {
+		c.SendDataThrough(log.GetCommittedIndex())
+		hasUnsentData = log.FindLastReceivedIndex(c.record.ID) > max(c.data.sentIndex, c.record.Admission.DataIndex)
 	}
-	c.SendDataThrough(c.data.log.GetCommittedIndex())
-	hasUnsentData := c.data.log.FindLastReceivedIndex(c.record.ID) > max(c.data.sentIndex, c.record.Admission.DataIndex)
-	if c.data.log = nil; hasUnsentData || c.data.unconfirmedBytes > 0 {
+	// The gateway may also hold messages from an earlier attachment.
+	if c.data.log = nil; hasUnsentData || c.data.unconfirmedBytes > 0 || c.Request.IsReattachment {
 		c.SendDelivery(&wire.Delivery{EndsData: true, HasUnsentData: hasUnsentData})
 	}
 }

@@ -1,9 +1,12 @@
 package moderation_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/sfu/datalog"
+	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -71,4 +74,18 @@ func TestLastCommandsNeedTheRightAndAValidResumeToken(t *testing.T) {
 	m.WaitUntil(time.Second, "the host has joined again", m.host.IsConfirmed)
 	checkEqual(t, "the answer to a former member", protocol.ErrorLeft, m.postLeave(newLastLeave(formerToken, end)))
 	checkEqual(t, "the member count", 2, len(m.ReadRoster(room).Members))
+}
+
+func TestLeaveThatCannotWaitPassesMessagesThatAwaitTheBudget(t *testing.T) {
+	t.Parallel()
+	m := &meeting{Cluster: controltest.New(t, controltest.Options{DataRates: datalog.Rates{BytesPerSecond: 10_000}}), t: t}
+	sender, recipient, text := m.joinAs("ada"), m.joinAs("bob"), strings.Repeat("x", 30_000)
+	const messageCount = 8
+	for range messageCount {
+		sender.SendData(text)
+	}
+	m.Loop.RunFor(100 * time.Millisecond)
+	checkEqual(t, "the answer", protocol.ErrorLeft, m.postLeave(newLastLeave(sender.ResumeToken)))
+	checkEqual(t, "the member count", 1, len(m.ReadRoster(room).Members))
+	m.WaitUntil(time.Minute, "the accepted messages arrive", func() bool { return countTexts(recipient, text) == messageCount })
 }

@@ -79,13 +79,7 @@ func (r *Room) endDataOfRemovedMembers(changes []roster.Change) {
 }
 
 // endData precedes the leave of the member of a. leave is nil if the log lacks it.
-func (a *attachment) endData(leave *roster.Change) {
-	if _, isReading := a.GetDataIndex(); isReading {
-		a.EndData()
-	} else if a.hasMissedData(leave) {
-		a.SendDelivery(&wire.Delivery{EndsData: true, HasUnsentData: true})
-	}
-}
+func (a *attachment) endData(leave *roster.Change) { a.EndData(a.hasMissedData(leave)) }
 
 // hasMissedData reports whether the client had attached without a message from before leave, which may be nil.
 func (a *attachment) hasMissedData(leave *roster.Change) bool {

@@ -2,6 +2,7 @@ package room
 
 import (
 	"cmp"
+	"sync"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/wire"
@@ -41,7 +42,7 @@ func (r *Room) handleLeaveRequest(request *wire.AdminRequest, reply func(wire.Ad
 		reply(wire.AdminReply{Error: refusal})
 		return
 	}
-	m.startLeave(func() {
+	stage := sync.OnceFunc(func() {
 		for _, command := range request.LastCommands {
 			command.RosterVersion, command.Attempt = r.writer.Staged.GetVersion(), m.state.Attempt
 			r.runCommand(command, func(result wire.AdminReply) {
@@ -51,5 +52,12 @@ func (r *Room) handleLeaveRequest(request *wire.AdminRequest, reply func(wire.Ad
 		}
 		m.stageRequestedLeave()
 		replyLeft()
+	})
+	m.startLeave(stage)
+	// Beyond the budget its messages follow the leave, since its client has gone.
+	r.loop.RunAfter(protocol.MaxEndDelay, func() {
+		if !r.isClosed {
+			r.runAfterDataLoad(stage)
+		}
 	})
 }
