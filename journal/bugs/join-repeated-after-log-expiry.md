@@ -13,6 +13,11 @@
 
 The record covers every leave in the log, so a room writes it about once in 10 minutes, within a transaction that it makes anyway. It has at most 1,024 joins, and keeps an ended room for at most 12 hours.
 
-**Still open.** After the deletion of an ended room, the repetition starts a meeting with one member. The store then equals that before a first join, so only the third option could tell them apart.
+**After the room's deletion.** The repetition then started a meeting with one member. A date in the join would not have helped: a client whose join is too old can only start another, which adds the same member.
+So the transaction that deletes or trims a room now appends its last joins to one record of its hash bucket, in 13 bytes each. The claim of an empty room reads that record, in the transaction that it makes anyway. A key for each room was rejected, since nothing would bound their number.
 
-**Tests.** `TestJoinThatIsRepeatedAfterTheLogHasExpiredAddsNoMember`. `TestJoinThatIsRepeatedAfterItsRoomWasDeletedAddsNoMember` is an expected failure.
+**Cost.** Up to 4 KB in each of 4,096 records, and in the reply to such a claim. A deletion takes one more read. Tokens that expire within 10 minutes of their leave add nothing.
+
+**Still open.** A bucket keeps 256 joins. A takeover does not read the record, because that would add 4 KB to each of thousands of urgent claims.
+
+**Tests.** `late_request_test.go` in `internal/sfu/control`.

@@ -37,6 +37,7 @@ func writeClaim(loop *eventloop.Loop, target store.Store, header Header, owner G
 	claimed.LastEpoch, claimed.WriteTime = max(header.LastEpoch, owner.Epoch), loop.Now()
 	claimed.encode()
 	var messagePage []store.Entry
+	var archived archivedJoins
 	roomLoader := newLoader(loop, target, claimed, nil)
 	roomLoader.done = func(stored Copy, err error) {
 		if err != nil {
@@ -44,7 +45,7 @@ func writeClaim(loop *eventloop.Loop, target store.Store, header Header, owner G
 			return
 		}
 		buildWriter(loop, target, stored, func(writer *Writer) {
-			writer.FirstMessagePage = messagePage
+			writer.FirstMessagePage, writer.archivedJoins = messagePage, archived
 			done(writer, nil)
 		})
 	}
@@ -65,7 +66,15 @@ func writeClaim(loop *eventloop.Loop, target store.Store, header Header, owner G
 	}
 	rosterCount := len(transaction.Then)
 	transaction.Then = append(transaction.Then, claimed.newFirstMessageReads()...)
+	archiveIndex := len(transaction.Then)
+	// A takeover's claim is urgent, and thousands can coincide.
+	if header.MemberCount == 0 {
+		transaction.Then = append(transaction.Then, newArchivedJoinsGet(header.Room))
+	}
 	target.Execute(transaction, func(result store.Result, err error) {
+		if err == nil && result.HasSucceeded {
+			archived, _ = parseArchivedJoins(slices.Concat(result.Entries[archiveIndex:]...))
+		}
 		switch {
 		case err != nil:
 			done(nil, err)
@@ -75,7 +84,7 @@ func writeClaim(loop *eventloop.Loop, target store.Store, header Header, owner G
 			removals, removalsErr := parseRemovals(result.Entries[1])
 			roomLoader.done(Copy{Header: claimed, Removals: removals}, removalsErr)
 		default:
-			messagePage = slices.Concat(result.Entries[rosterCount:]...)
+			messagePage = slices.Concat(result.Entries[rosterCount:archiveIndex]...)
 			roomLoader.handlePage(result.Entries[1:rosterCount])
 		}
 	})

@@ -69,7 +69,7 @@ func TrimRoom(target store.Store, header Header, done func(error)) {
 	trimmed.TrimmedVersion, trimmed.WriteTime = header.Version, header.WriteTime+1
 	trimmed.Meeting, trimmed.Messages = Meeting{StartVersion: header.Meeting.StartVersion}, MessagePosition{IsTracked: true}
 	trimmed.encode()
-	target.Execute(store.Transaction{If: newHeaderCondition(header), Then: []store.Operation{
+	executeWithArchive(target, header, store.Transaction{If: newHeaderCondition(header), Then: []store.Operation{
 		trimmed.newPut(), schema.NewPrefixOperation(store.Delete, schema.GetRosterPrefix(header.Room)),
-	}}, func(_ store.Result, err error) { done(err) })
+	}}, done)
 }

@@ -179,12 +179,12 @@ func DeleteRoom(target store.Store, header Header, done func(error)) {
 		}
 		floor := bucketFloor{stored.Floors.Deleted, stored.Floors.Losses}
 		floor.addDeletion(stored)
-		target.Execute(store.Transaction{If: append(newHeaderCondition(stored), stored.newFloorCondition()), Then: []store.Operation{
+		executeWithArchive(target, stored, store.Transaction{If: append(newHeaderCondition(stored), stored.newFloorCondition()), Then: []store.Operation{
 			{Kind: store.Delete, Key: schema.GetHeaderKey(header.Room)},
 			schema.NewPrefixOperation(store.Delete, schema.GetRosterPrefix(header.Room)),
 			schema.NewPrefixOperation(store.Delete, schema.GetRemovalPrefix(header.Room)),
 			schema.NewPut(schema.GetFloorKey(header.Room), floor),
-		}}, func(_ store.Result, err error) { done(err) })
+		}}, done)
 	})
 }
 

@@ -45,6 +45,9 @@ func (w *Writer) getFormerJoins() FormerJoins {
 
 // FindFormerJoin returns the committed leave of the join with the Identity and RequestID of record, which the log may lack, or nil.
 func (w *Writer) FindFormerJoin(record *Record) *FormerJoin {
+	if join := w.archivedJoins.findJoin(w.header.Room, record); join != nil {
+		return join
+	}
 	joins := w.getFormerJoins().Joins
 	if len(joins) == 0 {
 		return nil

@@ -121,6 +121,11 @@ func GetHeaderKey(room string) string {
 // GetFloorKey returns the key of the floor of the deleted rooms in a room's bucket.
 func GetFloorKey(room string) string { return fmt.Sprintf("%s%04x", FloorPrefix, getBucket(room)) }
 
+// GetArchivedJoinsKey returns the key of the latest joins of the deleted rooms in a room's bucket.
+func GetArchivedJoinsKey(room string) string {
+	return fmt.Sprintf("/steadycall/archived-joins/%04x", getBucket(room))
+}
+
 func getBucket(room string) int { return int(crc32.ChecksumIEEE([]byte(room)) % BucketCount) }
 
 // GetRosterPrefix returns the prefix of a room's members and change log.

@@ -107,7 +107,9 @@ func (u *Uplink) UpdateActivity(now eventloop.Time, isNeeded bool) {
 }
 
 // sampleDelay follows a rise slowly, so that one late frame does not delay the proof of the pause after it.
-func (s *sourceActivity) sampleDelay(delay time.Duration) { s.delay = min(delay, s.delay+maxDelayRise/4) }
+func (s *sourceActivity) sampleDelay(delay time.Duration) {
+	s.delay = min(delay, s.delay+maxDelayRise/4)
+}
 
 // hasInputGap reports whether the client has returned from an outage since the previous tick.
 func (a *uplinkActivity) hasInputGap() bool {

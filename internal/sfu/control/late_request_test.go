@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -47,10 +46,20 @@ func TestJoinThatIsRepeatedAfterTheLogHasExpiredAddsNoMember(t *testing.T) {
 }
 
 func TestJoinThatIsRepeatedAfterItsRoomWasDeletedAddsNoMember(t *testing.T) {
-	expectedfailure.Mark(t, "an ended room is deleted with its former joins, also if their tokens are still valid")
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	former := joinAndLeaveWithLongToken(c)
 	c.Loop.RunFor(3 * roster.Retention)
+	checkRepeatedJoinHasLeft(t, c, former)
+}
+
+func TestJoinThatIsRepeatedInALaterMeetingOfATrimmedRoomAddsNoMember(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{})
+	removed, former := c.StartRoom(room, 1)[0], joinAndLeaveWithLongToken(c)
+	checkOperationCode(t, c, "remove", removed, "")
+	c.WaitUntil(2*roster.Retention, "the room is trimmed", func() bool { return c.ReadHeader(room).TrimmedVersion != 0 })
+	c.StartRoom(room, 1)
 	checkRepeatedJoinHasLeft(t, c, former)
 }
 
