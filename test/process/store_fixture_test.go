@@ -32,7 +32,12 @@ type storeFixture struct {
 
 func startStoreFixture(t *testing.T, memberCount int) *storeFixture {
 	t.Helper()
-	cluster := startCluster(t, devcluster.Options{StoreCount: memberCount, IsPartitionable: true})
+	return startStoreFixtureWithOptions(t, devcluster.Options{StoreCount: memberCount, IsPartitionable: true})
+}
+
+func startStoreFixtureWithOptions(t *testing.T, options devcluster.Options) *storeFixture {
+	t.Helper()
+	cluster := startCluster(t, options)
 	client, err := cluster.OpenStore()
 	requireNoError(t, err)
 	fixture := &storeFixture{t: t, members: cluster.Processes, client: client}
@@ -87,6 +92,9 @@ func (f *storeFixture) checkUnavailable() {
 }
 
 func (f *storeFixture) checkAcknowledgedKeys() {
+	f.mutex.Lock()
+	acknowledgedKeys := slices.Clone(f.acknowledgedKeys)
+	f.mutex.Unlock()
 	var result store.Result
 	waitUntil(f.t, "the final read to succeed", func() bool {
 		var err error
@@ -97,9 +105,9 @@ func (f *storeFixture) checkAcknowledgedKeys() {
 	for _, entry := range result.Entries[0] {
 		isStored[entry.Key] = true
 	}
-	lostKeys := slices.DeleteFunc(slices.Clone(f.acknowledgedKeys), func(key string) bool { return isStored[key] })
+	lostKeys := slices.DeleteFunc(slices.Clone(acknowledgedKeys), func(key string) bool { return isStored[key] })
 	if len(lostKeys) > 0 {
-		f.t.Errorf("%d of %d acknowledged writes are lost, first %s", len(lostKeys), len(f.acknowledgedKeys), lostKeys[0])
+		f.t.Errorf("%d of %d acknowledged writes are lost, first %s", len(lostKeys), len(acknowledgedKeys), lostKeys[0])
 	}
 }
 

@@ -17,6 +17,7 @@ func (i *instance) runUntilStopped(ctx context.Context) error {
 		return i.supervise(ctx)
 	})
 	if !errors.Is(err, errDiskHung) {
+		i.member.survivorProof.Store(i.survivorProof)
 		return err
 	}
 	i.damage.Store(&err)

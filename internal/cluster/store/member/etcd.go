@@ -76,7 +76,7 @@ func (m *Member) newEtcdConfig(directory string) (*embed.Config, error) {
 	}
 	etcdConfig.TlsMinVersion = "TLS1.3"
 	etcdConfig.TickMs, etcdConfig.ElectionMs = heartbeatMillis, uint(m.addRoundTrips(electionTimeout, electionRoundTripCount).Milliseconds())
-	// The strict check refuses every change for 5 s after a member has connected. The leader removes only stopped identities.
+	// The strict check refuses every change for 5 s after a member has connected. The leader removes only stopped and absent identities.
 	etcdConfig.StrictReconfigCheck = false
 	etcdConfig.MaxLearners = len(m.config.Endpoints)
 	etcdConfig.AutoCompactionMode, etcdConfig.AutoCompactionRetention = embed.CompactorModePeriodic, historyRetention.String()
@@ -119,7 +119,9 @@ func (m *Member) startInstance(directory, initialCluster string) (*instance, err
 	if isJoining {
 		etcdConfig.ClusterState, etcdConfig.InitialCluster = embed.ClusterStateFlagExisting, initialCluster
 	}
-	running := &instance{member: m, directory: directory, isJoining: isJoining, backoffs: map[string]admissionBackoff{}}
+	running := &instance{
+		member: m, directory: directory, isJoining: isJoining, backoffs: map[string]admissionBackoff{}, absences: map[string]absence{},
+	}
 	etcdConfig.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newEtcdLogger(m.config.Logger, running.verifyConditions))
 	if running.raftListener, err = m.listenForRaft(&etcdConfig.PeerTLSInfo); err != nil {
 		return nil, err

@@ -48,8 +48,11 @@ type instance struct {
 	polledLeader  peerState
 	admission     admission
 	admissionTime time.Time
-	// backoffs are by address.
+	// backoffs and absences are by address.
 	backoffs map[string]admissionBackoff
+	absences map[string]absence
+	// survivorProof may be set when supervise returns.
+	survivorProof *survivorProof
 	// checkpoint is the latest checksum of the key space, if there is one.
 	checkpoint atomic.Pointer[recovery.Checkpoint]
 	checksum   atomic.Pointer[liveChecksum]
@@ -104,7 +107,7 @@ func (i *instance) supervise(ctx context.Context) error {
 		}
 		// Read before the poll, so that no identity in it is newer than the polled states.
 		members := i.server.Cluster().Members()
-		voters := slices.DeleteFunc(slices.Clone(members), func(other *membership.Member) bool { return other.IsLearner })
+		voters := listVoters(members)
 		if i.isCaughtUp {
 			if err := i.advanceRole(voters); err != nil {
 				return err
@@ -116,6 +119,7 @@ func (i *instance) supervise(ctx context.Context) error {
 			logger.Warn("store member has not caught up with the leader", "raft_address", offsetPort(i.member.config.Address, raftPortOffset), "error", pollErr)
 			logTime = time.Now().Add(waitLogInterval)
 		}
+		i.recordAbsences(states)
 		i.campaignIfLeaderEnded(ctx, states, pollErr)
 		leaderIndex := slices.IndexFunc(states, i.isOwnLeader)
 		switch {
@@ -134,6 +138,7 @@ func (i *instance) supervise(ctx context.Context) error {
 			leaderSeenTime = time.Now()
 		case i.isCaughtUp && hasLostQuorum(voters, states), i.isJoining && time.Since(leaderSeenTime) > joinAbortElectionCount*i.server.Cfg.ElectionTimeout():
 			i.member.exitedAddresses = listExitedVoters(voters, states)
+			i.survivorProof = i.newSurvivorProof(voters, i.member.exitedAddresses)
 			logger.Warn("the running members cannot elect a leader; stopping to recover with the others")
 			return nil
 		}
@@ -190,6 +195,10 @@ func (i *instance) publishState(voterCount int) {
 			AppliedIndex:  i.server.AppliedIndex(),
 			DatabaseBytes: i.server.Backend().Size(),
 		})
+}
+
+func listVoters(members []*membership.Member) []*membership.Member {
+	return slices.DeleteFunc(slices.Clone(members), func(other *membership.Member) bool { return other.IsLearner })
 }
 
 // hasLostQuorum reports whether so many voters have given up their identities that no majority can form again.

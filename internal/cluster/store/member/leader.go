@@ -97,7 +97,7 @@ func (i *instance) changeMembership(ctx context.Context, members []*membership.M
 	}
 	waiting, isFound := selectWaitingMember(states, i.admission.WaitID, i.backoffs, time.Now())
 	if !isFound {
-		return nil
+		return i.removeAbsentVoter(ctx, members, states)
 	}
 	// The learner copies this database, and then deletes its own.
 	if err := i.verifyDatabase(0); err != nil {
@@ -125,16 +125,23 @@ func (b admissionBackoff) addAdmission(now time.Time) admissionBackoff {
 	return admissionBackoff{now, min(max(2*b.delay, minAdmissionDelay), maxAdmissionDelay)}
 }
 
+func (i *instance) removeIdentity(ctx context.Context, identity *membership.Member, address string) error {
+	// The removal stops Raft until the writes to the identity's streams have ended.
+	abortStalledConnections(i.raftListener.Addr().(*net.TCPAddr).Port, i.member.addRoundTrips(electionTimeout, electionRoundTripCount))
+	if _, err := i.server.RemoveMember(ctx, uint64(identity.ID)); err != nil {
+		return fmt.Errorf("remove the old identity of %s: %w", address, err)
+	}
+	return nil
+}
+
 // admitLearner replaces the old identity of a waiting member, if it has one. The removal
 // commits without that member, so afterwards no write depends on its disk.
 func (i *instance) admitLearner(ctx context.Context, oldIdentity *membership.Member, waiting peerState) error {
 	ctx, cancel := i.newReconfigurationContext(ctx)
 	defer cancel()
 	if oldIdentity != nil {
-		// The removal stops Raft until the writes to the old identity's streams have ended.
-		abortStalledConnections(i.raftListener.Addr().(*net.TCPAddr).Port, i.member.addRoundTrips(electionTimeout, electionRoundTripCount))
-		if _, err := i.server.RemoveMember(ctx, uint64(oldIdentity.ID)); err != nil {
-			return fmt.Errorf("remove the old identity of %s: %w", waiting.Address, err)
+		if err := i.removeIdentity(ctx, oldIdentity, waiting.Address); err != nil {
+			return err
 		}
 	}
 	learner := membership.NewMemberAsLearner("", []url.URL{getRaftURL(waiting.Address)}, waiting.WaitID, new(time.Now()))

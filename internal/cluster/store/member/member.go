@@ -8,6 +8,7 @@
 //     a learner with a new one, which starts empty and votes once it has caught up.
 //   - If every member is waiting, one merges their data as package recovery plans it, starts
 //     as a cluster of one and admits the others. A new cluster starts in the same way.
+//   - One of two voters whose process has kept running does so without the members that are absent.
 //   - A running member whose quorum is among the waiting stops and waits too.
 //
 // Clients are served only once a majority of the configured members vote.
@@ -83,6 +84,8 @@ type Member struct {
 	exitedAddresses []string
 	// isDiskCurrent means that this process has served clients, or has found the stop record of one that has.
 	isDiskCurrent atomic.Bool
+	// survivorProof is that of the latest instance, or nil. Another member's recovery ends it.
+	survivorProof atomic.Pointer[survivorProof]
 
 	mutex  sync.Mutex
 	state  peerState
@@ -162,6 +165,7 @@ func (m *Member) runIdentity(ctx context.Context) error {
 	if running == nil {
 		return err
 	}
+	m.survivorProof.Store(nil)
 	return running.runUntilStopped(ctx)
 }
 

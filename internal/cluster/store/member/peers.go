@@ -14,6 +14,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/store/recovery"
@@ -75,7 +76,9 @@ type admission struct {
 // peer is the path to another member.
 type peer struct {
 	hasPendingRequest atomic.Bool
-	roundTrip         latency.RecentMinimum
+	// isRefusing means that the latest request has failed because nothing listens.
+	isRefusing atomic.Bool
+	roundTrip  latency.RecentMinimum
 }
 
 // addRoundTrips returns timeout plus count round trips to the farthest member.
@@ -144,6 +147,7 @@ func (m *Member) pollState(ctx context.Context, address string) (peerState, erro
 		result := make(chan error, 1)
 		go func() {
 			err := m.fetchState(ctx, address, &state)
+			m.peers[address].isRefusing.Store(errors.Is(err, syscall.ECONNREFUSED))
 			m.peers[address].hasPendingRequest.Store(false)
 			result <- err
 		}()

@@ -37,7 +37,10 @@ func (m *Member) findPublishedDisk(writer http.ResponseWriter, request *http.Req
 	return state.disk
 }
 
+// serveDisk ends the survivorProof before it compares the WaitID, since the requester may recover the store. A survivor
+// does the same in the opposite order, so at most one of the two succeeds.
 func (m *Member) serveDisk(writer http.ResponseWriter, request *http.Request) {
+	m.survivorProof.Store(nil)
 	if published := m.findPublishedDisk(writer, request); published != nil {
 		_ = gob.NewEncoder(writer).Encode(published)
 	}

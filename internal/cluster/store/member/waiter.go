@@ -127,12 +127,11 @@ func (w *waiter) tryStart(ctx context.Context) (*instance, error) {
 			})
 		}
 	}
-	if pollErr != nil || slices.ContainsFunc(states, func(state peerState) bool { return state.WaitID == "" }) {
-		w.recoveryErr = nil
-		return nil, errors.Join(errors.New("waiting for a leader, or for every member of store.endpoints"), pollErr)
-	}
 	plan, err := w.planRecovery(ctx, states)
 	switch {
+	case errors.Is(err, errAbsentMembers):
+		w.recoveryErr = nil
+		return nil, errors.Join(err, pollErr)
 	case err != nil:
 		return nil, err
 	case plan.LeaderAddress != w.disk.Address:
@@ -153,14 +152,27 @@ func haveSameWaitIDs(left, right []peerState, ignoredAddress string) bool {
 }
 
 func (w *waiter) planRecovery(ctx context.Context, states []peerState) (recovery.Plan, error) {
-	if !haveSameWaitIDs(states, w.diskStates, "") {
-		disks, err := w.member.fetchDisks(ctx, states)
-		if err != nil {
-			return recovery.Plan{}, err
-		}
-		w.disks, w.diskStates = disks, states
+	switch {
+	case slices.ContainsFunc(states, func(state peerState) bool { return state.WaitID == "" }):
+		return recovery.Plan{}, errAbsentMembers
+	case len(states) < len(w.member.config.Endpoints):
+		return w.planSurvivorRecovery(ctx, states)
+	}
+	if err := w.updateDisks(ctx, states); err != nil {
+		return recovery.Plan{}, err
 	}
 	return recovery.NewPlan(w.disks)
+}
+
+func (w *waiter) updateDisks(ctx context.Context, states []peerState) error {
+	if haveSameWaitIDs(states, w.diskStates, "") {
+		return nil
+	}
+	disks, err := w.member.fetchDisks(ctx, states)
+	if err == nil {
+		w.disks, w.diskStates = disks, states
+	}
+	return err
 }
 
 // recoverStore carries out plan, which was made from states.
@@ -170,6 +182,9 @@ func (w *waiter) recoverStore(ctx context.Context, plan recovery.Plan, states []
 	w.stopWaiting()
 	if laterStates, _ := w.member.pollStates(ctx); !haveSameWaitIDs(states, laterStates, w.disk.Address) {
 		return nil, errors.New("another member has stopped waiting")
+	}
+	if len(states) < len(w.member.config.Endpoints) && w.member.survivorProof.Load() == nil {
+		return nil, errAbsentMembers
 	}
 	// The attempt counts as failed from its beginning, since it may end the process.
 	if err := w.addFailedRecoveries(1); err != nil {
@@ -183,7 +198,7 @@ func (w *waiter) recoverStore(ctx context.Context, plan recovery.Plan, states []
 		return nil, err
 	}
 	logger, last := w.member.config.Logger, content.Entries[len(content.Entries)-1]
-	logger.Info("every member is waiting; continuing from their merged data", "term", last.Term, "index", last.Index)
+	logger.Info("continuing from the merged data of the waiting members", "members", len(states), "term", last.Term, "index", last.Index)
 	if !plan.IsComplete {
 		logger.Error("too few disks have the latest data to prove it complete; writes that only absent disks hold are lost unless a node reports them")
 		// A new cluster ID starts a generation.

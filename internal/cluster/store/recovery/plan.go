@@ -199,3 +199,27 @@ func describeHistory(log Log, addresses []string) string {
 	}
 	return description
 }
+
+// NewSurvivorPlan is NewPlan if some of disks stand for absent members. survivor has the Address and Name of a log whose process
+// has not ended, and the two committed VoterIDs with which it has stopped. That log has every write, unless it promotes a third voter.
+func NewSurvivorPlan(disks []Disk, survivor Log) (Plan, error) {
+	disks = slices.Clone(disks)
+	for index := range disks {
+		if disks[index].Address != survivor.Address {
+			disks[index].ReadError = ""
+		}
+	}
+	plan, err := NewPlan(disks)
+	if err != nil {
+		return Plan{}, err
+	}
+	hasEveryWrite := slices.ContainsFunc(plan.Sources, func(log Log) bool {
+		return log.isSameDirectory(survivor) && !log.IsDamaged &&
+			slices.Equal(slices.Sorted(slices.Values(log.VoterIDs)), slices.Sorted(slices.Values(survivor.VoterIDs)))
+	})
+	if !hasEveryWrite {
+		return Plan{}, fmt.Errorf("the log %s of member %s does not prove that it has every write", survivor.Name, survivor.Address)
+	}
+	plan.LeaderAddress, plan.IsComplete = survivor.Address, true
+	return plan, nil
+}

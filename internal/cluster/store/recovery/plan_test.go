@@ -30,3 +30,25 @@ func TestRollbackIsExcludedOnlyIfTheOtherMembersAreNoQuorum(t *testing.T) {
 		}
 	}
 }
+
+func TestSurvivorContinuesOnlyFromItsLogOfTwoVoters(t *testing.T) {
+	for name, test := range map[string]struct {
+		change    func(survivor, other *Disk)
+		isAllowed bool
+	}{
+		"the other disk is intact":       {func(_, _ *Disk) {}, true},
+		"the other disk is empty":        {func(_, other *Disk) { other.Logs = nil }, true},
+		"the other disk is unreadable":   {func(_, other *Disk) { other.Logs, other.ReadError = nil, "damage" }, true},
+		"the other disk is full":         {func(_, other *Disk) { other.WriteError = "no space" }, false},
+		"the log promotes a third voter": {func(survivor, _ *Disk) { survivor.Logs[0].VoterIDs = []uint64{1, 2, 3} }, false},
+		"the log is damaged":             {func(survivor, _ *Disk) { survivor.Logs[0].IsDamaged = true }, false},
+		"the log has been replaced":      {func(survivor, _ *Disk) { survivor.Logs[0].Name = "other" }, false},
+	} {
+		disks := append(newEqualDisks(2, 2, 0), Disk{Address: "absent", WriteError: "absent"})
+		test.change(&disks[1], &disks[0])
+		plan, err := NewSurvivorPlan(disks, Log{Address: "1", VoterIDs: []uint64{2, 1}})
+		if isAllowed := err == nil && plan.LeaderAddress == "1" && plan.IsComplete; isAllowed != test.isAllowed {
+			t.Errorf("%s: plan %+v and error %v, expected isAllowed %t", name, plan, err, test.isAllowed)
+		}
+	}
+}

@@ -1,0 +1,116 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+
+	"github.com/curvato/steadycall/internal/cluster/store/recovery"
+)
+
+// A recovery needs every member that may have been in a quorum. So the leader removes a voter that stays absent. Of two
+// voters, each is in every quorum: one whose process has kept running has every write, whatever the other's disk holds.
+// It is the survivor, and may recover the store without the absent members. See journal/absent-store-members.md.
+
+// A voter is removed once its host has refused connections for refusalTimeout, or has not answered for silenceTimeout.
+// A refusal means that the identity has ended anyway. A silent one may return, and must then copy the database before it votes.
+const refusalTimeout, silenceTimeout = time.Second, time.Minute
+
+var errAbsentMembers = errors.New("waiting for a leader, or for every member of store.endpoints")
+
+// absence is the period in which a member has not answered the polls.
+type absence struct {
+	startTime time.Time
+	// refusalTime is zero unless every poll since then was refused.
+	refusalTime time.Time
+}
+
+// addPoll returns the absence after an unanswered poll at now.
+func (a absence) addPoll(now time.Time, isRefused bool) absence {
+	if a.startTime.IsZero() {
+		a.startTime = now
+	}
+	if !isRefused {
+		a.refusalTime = time.Time{}
+	} else if a.refusalTime.IsZero() {
+		a.refusalTime = now
+	}
+	return a
+}
+
+func (a absence) hasTimedOut(now time.Time) bool {
+	return !a.startTime.IsZero() && now.Sub(a.startTime) >= silenceTimeout || !a.refusalTime.IsZero() && now.Sub(a.refusalTime) >= refusalTimeout
+}
+
+func (i *instance) recordAbsences(states []peerState) {
+	for address, other := range i.member.peers {
+		if findState(states, address).Address == "" {
+			i.absences[address] = i.absences[address].addPoll(time.Now(), other.isRefusing.Load())
+		} else {
+			delete(i.absences, address)
+		}
+	}
+}
+
+// removeAbsentVoter does nothing unless a majority of the configured members answers and would still vote.
+func (i *instance) removeAbsentVoter(ctx context.Context, members []*membership.Member, states []peerState) error {
+	voters, runningCount := listVoters(members), 0
+	for _, state := range states {
+		if voter := findByAddress(voters, state.Address); voter != nil && uint64(voter.ID) == state.MemberID {
+			runningCount++
+		}
+	}
+	for _, address := range i.member.config.Endpoints {
+		voter := findByAddress(voters, address)
+		if voter != nil && runningCount > len(i.member.config.Endpoints)/2 && i.absences[address].hasTimedOut(time.Now()) {
+			i.member.config.Logger.Warn("removing an absent store member from the voters until it returns", "address", address)
+			ctx, cancel := i.newReconfigurationContext(ctx)
+			defer cancel()
+			return i.removeIdentity(ctx, voter, address)
+		}
+	}
+	return nil
+}
+
+// survivorProof describes an instance that has stopped because the other of two voters has given up its identity.
+type survivorProof struct {
+	logName, otherAddress string
+	voterIDs              []uint64
+}
+
+// newSurvivorProof returns nil unless this instance and the member at the only one of exitedAddresses are the voters.
+func (i *instance) newSurvivorProof(voters []*membership.Member, exitedAddresses []string) *survivorProof {
+	self := findByAddress(voters, i.member.config.Address)
+	if len(voters) != 2 || len(exitedAddresses) != 1 || self == nil || self.ID != i.server.MemberID() {
+		return nil
+	}
+	return &survivorProof{filepath.Base(i.directory), exitedAddresses[0], []uint64{uint64(voters[0].ID), uint64(voters[1].ID)}}
+}
+
+// planSurvivorRecovery is planRecovery for states, which are waiting, and lack some members. It needs the other voter: the request
+// for that one's disk ends its proof, so the two never recover apart.
+func (w *waiter) planSurvivorRecovery(ctx context.Context, states []peerState) (recovery.Plan, error) {
+	proof := w.member.survivorProof.Load()
+	if proof == nil || findState(states, proof.otherAddress).Address == "" || len(states) <= len(w.member.config.Endpoints)/2 {
+		return recovery.Plan{}, errAbsentMembers
+	}
+	if err := w.updateDisks(ctx, states); err != nil {
+		return recovery.Plan{}, err
+	}
+	disks := slices.Clone(w.disks)
+	for _, address := range w.member.config.Endpoints {
+		if findState(states, address).Address == "" {
+			disks = append(disks, recovery.Disk{Address: address, WriteError: "it does not answer"})
+		}
+	}
+	plan, err := recovery.NewSurvivorPlan(disks, recovery.Log{Address: w.disk.Address, Name: proof.logName, VoterIDs: proof.voterIDs})
+	if err != nil {
+		err = fmt.Errorf("%w: %w", errAbsentMembers, err)
+	}
+	return plan, err
+}
