@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/ops/admin"
 	"github.com/curvato/steadycall/protocol"
@@ -32,7 +33,8 @@ func newAdminCommand() *cobra.Command {
 		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.AddCommand(
-		newOperationCommand("nodes", "List the forwarding nodes and their load", admin.WriteNodes),
+		newNodesCommand(),
+		newOperationCommand("store-members", "List the members of the store, and whether each serves the gateway", admin.WriteStoreMembers),
 		newOperationCommand("takeovers", "List the recent takeovers and planned moves", admin.WriteTakeovers),
 		newOperationCommand("rooms", "List the rooms that have members", admin.WriteRooms),
 		newOperationCommand("members ROOM", "List the members of a room", admin.WriteRoster),
@@ -77,6 +79,26 @@ var actionSummaries = map[protocol.CommandAction]string{
 	protocol.ActionDisableWaitingRoom: "Let new members in directly",
 	protocol.ActionStartRecording:     "Have a running 'steadycall record' join a room and record it",
 	protocol.ActionStopRecording:      "Remove a room's recorder",
+}
+
+// newNodesCommand also names the failed members of the store, on the standard error.
+func newNodesCommand() *cobra.Command {
+	command, options := newCommandWithOptions("nodes", "List the forwarding nodes and their load", admin.WriteNodes)
+	command.PostRunE = func(command *cobra.Command, _ []string) error {
+		token, err := options.getToken()
+		var members []store.MemberStatus
+		if err == nil && !options.isJSON {
+			// A gateway of an earlier release lacks the operation.
+			_ = admin.Client{URL: options.url, Token: token}.Call(command.Context(), &members, "store-members")
+		}
+		for _, member := range members {
+			if !member.IsUp {
+				command.PrintErrf("The store member %s does not serve this gateway.\n", member.Address)
+			}
+		}
+		return err
+	}
+	return command
 }
 
 func newAudienceCommand() *cobra.Command {
@@ -135,6 +157,11 @@ func newRetireCommand() *cobra.Command {
 
 // newOperationCommand returns the command for the operation that usage names, followed by its parameters.
 func newOperationCommand[Reply any](usage, summary string, writeReply func(io.Writer, Reply) error) *cobra.Command {
+	command, _ := newCommandWithOptions(usage, summary, writeReply)
+	return command
+}
+
+func newCommandWithOptions[Reply any](usage, summary string, writeReply func(io.Writer, Reply) error) (*cobra.Command, *adminOptions) {
 	command := &cobra.Command{Use: usage, Short: summary, Args: func(command *cobra.Command, arguments []string) error {
 		if len(arguments) != strings.Count(usage, " ") {
 			return fmt.Errorf("the arguments are %q, expected: %s", arguments, command.UseLine())
@@ -162,7 +189,7 @@ func newOperationCommand[Reply any](usage, summary string, writeReply func(io.Wr
 			return writeReply(command.OutOrStdout(), reply)
 		}
 	}
-	return command
+	return command, &options
 }
 
 func (o *adminOptions) getToken() (string, error) {

@@ -23,11 +23,13 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-// Config configures a Gateway. Every field but ExpectsData and Region is required.
+// Config configures a Gateway. Every field but CheckStoreMembers, ExpectsData and Region is required.
 type Config struct {
 	Loop    *eventloop.Loop
 	Network wire.Network
 	Store   store.Store
+	// CheckStoreMembers calls done on Loop.
+	CheckStoreMembers func(done func([]store.MemberStatus))
 	// Random must differ for each start of the process.
 	Random  *rand.Rand
 	Logger  *slog.Logger

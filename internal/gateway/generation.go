@@ -76,6 +76,15 @@ func (g *Gateway) newStoreError(operation string, err error) *protocol.Error {
 	return newUnavailable(fmt.Sprintf("%s: %v", operation, err))
 }
 
+// ListStoreMembers checks which members of the store serve this gateway.
+func (g *Gateway) ListStoreMembers(done func([]store.MemberStatus, *protocol.Error)) {
+	if g.config.CheckStoreMembers == nil {
+		done([]store.MemberStatus{}, nil)
+		return
+	}
+	g.config.CheckStoreMembers(func(members []store.MemberStatus) { done(members, nil) })
+}
+
 // GenerationStatus describes the store's generation.
 type GenerationStatus struct {
 	// ID is empty between a loss and the start of the next generation, and until a restart of the store is verified.

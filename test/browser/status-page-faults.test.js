@@ -70,7 +70,11 @@ test('the status page shows each figure right or unknown during faults', async (
   process.kill(gateway.pid, 'SIGCONT');
   await waitForText(page, '#summary', /1 of 2 Rooms 1/);
 
-  for (const store of cluster.processes.filter(({ role }) => role === 'store')) cluster.failProcess(store, 'SIGKILL');
+  const [firstStore, ...otherStores] = cluster.processes.filter(({ role }) => role === 'store');
+  await waitForText(page, '#store-members', /^Member State( \S+ up){3}$/);
+  cluster.failProcess(firstStore, 'SIGKILL');
+  await waitForText(page, '#store-members', /^Member State( \S+ up)* \S+ down, or without a quorum( \S+ up)*$/);
+  for (const store of otherStores) cluster.failProcess(store, 'SIGKILL');
   await waitForText(page, '#summary', /1 of 2 Rooms unknown Members unknown/);
   await waitForText(page, '#error', /Cannot read the rooms/);
   cluster.failProcess(owner, 'SIGKILL');

@@ -5,10 +5,12 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/curvato/steadycall/internal/devcluster"
+	"github.com/curvato/steadycall/internal/ops/config"
 )
 
 var absenceRoundCount = flag.Int("absence-rounds", 0, "rounds of TestStoreSurvivesRandomAbsences")
@@ -69,6 +71,16 @@ func TestRemovedMemberDoesNotContinueWithAVoterThatHasRestarted(t *testing.T) {
 	fixture.checkUnavailable()
 	restartProcesses(t, down)
 	fixture.waitForAllVoters()
+}
+
+func TestNodeListNamesAFailedStoreMember(t *testing.T) {
+	fixture := callFixture{startCluster(t, devcluster.Options{StoreCount: 3, GatewayCount: 2, SFUCount: 1}), t}
+	failed := fixture.GetProcesses(config.RoleStore)[0]
+	failed.Kill()
+	waitUntil(t, "the node list to name only the failed member", func() bool {
+		output, err := runCommand(fixture.getAdminArguments("nodes")...)
+		return err == nil && strings.Count(output, "store member") == 1 && strings.Contains(output, "store member "+failed.Address)
+	})
 }
 
 // Each round ends, pauses and starts members at random, and gives at most one a stale or empty disk. CI runs no round.

@@ -98,3 +98,10 @@ type WatchEvent struct {
 	Updated    []Entry
 	Deleted    []string
 }
+
+// MemberStatus describes one of store.endpoints.
+type MemberStatus struct {
+	Address string `json:"address"`
+	// IsUp means that the member has just answered a linearizable read, which needs a quorum.
+	IsUp bool `json:"up"`
+}

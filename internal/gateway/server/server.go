@@ -34,15 +34,16 @@ func Run(ctx context.Context, process *role.Process) error {
 	}
 	defer peer.Close()
 	core := gateway.New(gateway.Config{
-		Loop:           peer.Runner.Loop,
-		Network:        peer.Mesh,
-		Store:          peer.Store,
-		Random:         peer.Random,
-		Logger:         process.Logger,
-		Keyring:        process.Keyring,
-		MaxConnections: maxConnections,
-		Region:         process.Config.Node.Region,
-		ExpectsData:    process.Config.Store.ExpectsData,
+		Loop:              peer.Runner.Loop,
+		Network:           peer.Mesh,
+		Store:             peer.Store,
+		CheckStoreMembers: peer.Store.CheckMembers,
+		Random:            peer.Random,
+		Logger:            process.Logger,
+		Keyring:           process.Keyring,
+		MaxConnections:    maxConnections,
+		Region:            process.Config.Node.Region,
+		ExpectsData:       process.Config.Store.ExpectsData,
 	})
 	peer.Start(core)
 	var hasRefused atomic.Bool

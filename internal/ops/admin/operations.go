@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/gateway"
 	"github.com/curvato/steadycall/protocol"
@@ -101,6 +102,9 @@ var operations = addCommandOperations(map[string]operation{
 	"retire": {http.MethodPost, []string{"node|zone|region"}, func(core *gateway.Gateway, values []string, _ gateway.Precondition, done reply) {
 		core.RetireNodes(gateway.NodeSelector{Node: values[0], Zone: values[1], Region: values[2]}, forwardTo[[]gateway.NodeIdentity](done))
 	}},
+	"store-members": newReadOperation(nil, func(core *gateway.Gateway, _ []string, done reply) {
+		core.ListStoreMembers(forwardTo[[]store.MemberStatus](done))
+	}),
 	"generation": newReadOperation(nil, func(core *gateway.Gateway, _ []string, done reply) {
 		core.GetGeneration(forwardTo[gateway.GenerationStatus](done))
 	}),

@@ -11,6 +11,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/gateway"
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/protocol"
@@ -50,6 +51,11 @@ func WriteNodes(output io.Writer, nodes []gateway.NodeSummary) error {
 		}
 		return cells
 	})
+}
+
+// WriteStoreMembers writes the reply to GET store-members as text.
+func WriteStoreMembers(output io.Writer, members []store.MemberStatus) error {
+	return writeTable(output, "STORE_MEMBER UP", members, func(member store.MemberStatus) []any { return []any{member.Address, member.IsUp} })
 }
 
 // WriteTakeovers writes the reply to GET takeovers as text.

@@ -52,6 +52,7 @@ const replies = {
   /** @type {Reply<{members: Member[], roomState?: {locked?: boolean}}>} */ members: {},
   /** @type {Reply<any>} */ quality: {},
   /** @type {Reply<CallList>} */ calls: {},
+  /** @type {Reply<{address: string, up: boolean}[]>} */ 'store-members': {},
 };
 const state = { selectedRoom: '', selectedIdentity: '', searchText: '', searchTimer: 0, tokenError: '' };
 
@@ -228,6 +229,17 @@ function renderNodes() {
   );
 }
 
+function renderStoreMembers() {
+  renderTable(
+    '#store-members',
+    ['Member', 'State'],
+    replies['store-members'].value?.map(({ address, up }) => [
+      address,
+      up ? 'up' : createWarning('down, or without a quorum'),
+    ]),
+  );
+}
+
 /** @param {string[]} addresses One for each section of a room.
  * @returns {Content} */
 function describeHolders(addresses) {
@@ -351,6 +363,7 @@ function renderPage() {
   if (findElement('#error').textContent !== message)
     Object.assign(findElement('#error'), { textContent: message, hidden: !message });
   renderNodes();
+  renderStoreMembers();
   renderRooms();
   renderCalls(
     state.searchText !== '' && (replies.calls.value !== undefined || replies.calls.error !== undefined),
@@ -377,6 +390,7 @@ function refreshPage() {
     return;
   }
   void Promise.all([refreshReply('nodes'), refreshReply('rooms'), refreshReply('takeovers'), refreshSelection()]);
+  void refreshReply('store-members');
   if (state.searchText) void refreshReply('calls', { text: state.searchText });
 }
 
