@@ -62,6 +62,8 @@ type Envelope struct {
 	PathProbe      *PathProbe
 	// IsPathProbeAnswered means that the client of a PathProbe has answered the sender.
 	IsPathProbeAnswered bool
+	// NeedsPathProbe means that the sender has a media fault, and no client on which to test its path.
+	NeedsPathProbe bool
 	// PathRequest asks a standby for a PathReport on its loss to one client.
 	PathRequest *mediaplane.MeasurePath
 	PathReport  *mediaplane.PathMeasured

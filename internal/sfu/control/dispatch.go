@@ -85,6 +85,8 @@ func (n *Node) HandleEnvelope(address string, envelope *wire.Envelope) {
 		n.moves.HandleTrialResult(envelope.TrialResult)
 	case envelope.PathProbe != nil:
 		n.handlePathProbe(address, envelope.PathProbe)
+	case envelope.NeedsPathProbe:
+		n.peers.ProbeFaultyPeer(n.registry.GetNode(address))
 	case envelope.IsPathProbeAnswered:
 		n.peers.HandleProbeSuccess(address)
 	case envelope.StandbyPath != nil:

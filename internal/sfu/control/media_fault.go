@@ -35,6 +35,7 @@ func (n *Node) checkMediaPath() {
 	n.comparePaths()
 	n.mediaPath.AdvanceFault(n.monitor.ListPeers())
 	n.moveFromMediaFault()
+	n.requestProbeIfDue()
 	for fault := range wire.FaultCount {
 		n.mediaPath.SetTrialState(fault, detector.TrialState{IsOnTrial: n.moves.IsOnTrial(fault), IsRefuted: n.moves.IsRefuted(fault)})
 	}

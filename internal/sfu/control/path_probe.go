@@ -2,10 +2,14 @@ package control
 
 import (
 	"slices"
+	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/liveness"
 	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/sfu/detector"
 	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/sfu/replication"
 )
@@ -25,6 +29,28 @@ type pathProbe struct {
 type pathProbes struct {
 	open  []pathProbe
 	count int
+	// requestCount counts the requests for a probe of this node's fault, and requestTime is when the next is due.
+	requestCount int
+	requestTime  eventloop.Time
+}
+
+// probeRequestInterval spaces those requests. Each restarts ICE for two clients of a peer, and a longer one delays the end of a fault.
+const probeRequestInterval = 4 * time.Second
+
+// requestProbeIfDue asks the peers in turn for clients, while the node's fault has left it none that could show a repair.
+func (n *Node) requestProbeIfDue() {
+	probes := &n.pathProbes
+	if !n.mediaPath.IsOutOfService() || !n.mediaPath.IsUnreachable() || n.loop.Now() < probes.requestTime {
+		return
+	}
+	probes.requestTime = n.loop.Now().Add(probeRequestInterval)
+	peers := slices.DeleteFunc(slices.Clone(n.monitor.ListPeers()), func(peer *liveness.Peer) bool {
+		return !peer.IsUp(detector.StandbyTimeout) || peer.Load.ParticipantCount == 0 || peer.Load.HasMediaFault || peer.Load.IsDegraded()
+	})
+	if len(peers) > 0 && len(slices.Concat(n.listStandbyPaths()...)) == 0 {
+		probes.requestCount++
+		n.send(peers[probes.requestCount%len(peers)].Address, &wire.Envelope{NeedsPathProbe: true})
+	}
 }
 
 // StartPathProbe implements replication.Source.
@@ -65,6 +91,7 @@ func (n *Node) handleProbedPath(event mediaplane.PathChanged) {
 	if index >= 0 && event.State == mediaplane.PathChecked {
 		address := n.pathProbes.open[index].address
 		n.closePathProbes(func(probe pathProbe) bool { return probe.address == address })
+		n.mediaPath.HandleProbeSuccess()
 		n.send(address, &wire.Envelope{IsPathProbeAnswered: true})
 	}
 }

@@ -86,6 +86,18 @@ func NewMediaPath(loop *eventloop.Loop, getRunningTime func() eventloop.RunningT
 // HasFault reports whether clients reach other nodes better than this one.
 func (p *MediaPath) HasFault() bool { return p.fault.startTime != 0 }
 
+// IsUnreachable reports whether the node has a fault by which most clients get no packet through.
+func (p *MediaPath) IsUnreachable() bool {
+	return (p.fault.isUnreachable || p.fault.isSilent) && p.fault.kind != wire.FaultSizeLimit
+}
+
+// HandleProbeSuccess ends such a fault, because a client of another node has checked a new path to this one.
+func (p *MediaPath) HandleProbeSuccess() {
+	if p.IsUnreachable() {
+		p.endFault()
+	}
+}
+
 // IsUnreliable reports whether the node has a fault, or has had one within UnreliablePeriod.
 func (p *MediaPath) IsUnreliable() bool { return p.HasFault() || p.loop.Now() < p.unreliableUntil }
 

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/registry"
@@ -36,10 +37,26 @@ func (g *Group) verifySuccessor(node *registry.Node) bool {
 	case s.config.Monitor.GetPeer(node.Address).Load.AcknowledgementAge < maxProofAge:
 		s.HandleProbeSuccess(node.Address)
 		return true
-	case !proof.isProbing && g.source.StartPathProbe(node):
-		s.proofs[node.Address] = successorProof{expiryTime: now.Add(ProtectionTimeout), isProbing: true}
+	default:
+		g.startProbe(node)
 	}
 	return false
+}
+
+func (g *Group) startProbe(node *registry.Node) {
+	if s := g.peers; !s.IsProbing(node.Address) && g.source.StartPathProbe(node) {
+		s.proofs[node.Address] = successorProof{expiryTime: g.loop.Now().Add(ProtectionTimeout), isProbing: true}
+	}
+}
+
+// ProbeFaultyPeer has a few clients of one room check node, which may be nil.
+func (s *Peers) ProbeFaultyPeer(node *registry.Node) {
+	for g := range s.groups.IterateValues() {
+		// A probe is a standby's session, and a client can have only one at each node.
+		if node != nil && !slices.ContainsFunc(g.standbys, func(link *Link) bool { return link.Address == node.Address }) {
+			g.startProbe(node)
+		}
+	}
 }
 
 // IsProbing reports whether the peer at address awaits its verification.
