@@ -7,4 +7,6 @@ Continuing without the third lost 109 acknowledged writes in 3 of 3 runs (store-
 
 **Fix.** The behaviour stays, and the architecture page and the alert's entry state it. It costs availability while a member is absent.
 
+**Since then,** the store [continues without a member that has been absent for a while](../absent-store-members.md).
+
 **Test.** `TestDamagedMemberDoesNotFormQuorumWithLaggingMember`.
