@@ -19,7 +19,7 @@ start_shards 4 "$start_time" "$scenario"
 
 # The spinners share the survivor's core.
 sleep_until "$start_time + $kill_seconds - 2"
-core=$(($(nproc) - 1))
+core=$(awk -F '[-,\t]' '/^Cpus_allowed_list/ {print $NF}' /proc/self/status)
 taskset --all-tasks --cpu-list --pid "$core" "${gateway_pids[0]}" >/dev/null
 for _ in $(seq "${SPINNERS:-1}"); do timeout $((seconds - kill_seconds)) taskset --cpu-list "$core" bash -c 'while :; do :; done' & done
 sleep_until "$start_time + $kill_seconds"

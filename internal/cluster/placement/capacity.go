@@ -9,9 +9,13 @@ import (
 )
 
 const (
-	// DefaultParticipantsPerWorker bounds a surge that outruns the CPU measurement.
-	// It counts inherited participants too. It is maxUtilization of the 530 with cameras that a core carries (docs/results.md); raise the limit for calls without.
+	// DefaultParticipantsPerWorker is maxUtilization of the 530 with cameras that a core carries on clean links
+	// (docs/results.md). It counts inherited participants too. Raise the limit for calls without cameras.
 	DefaultParticipantsPerWorker = 450
+	// UnmeasuredParticipantsPerWorker is what a core of a busy host carries with cameras and mixed links. With the default
+	// limit, a node takes further rooms only as far as its measured CPU use shows that they fit.
+	// See journal/bugs/default-admission-limit.md.
+	UnmeasuredParticipantsPerWorker = 220
 	// DefaultRoomSize is what a new room reserves without a hint: the mean size of a meeting.
 	DefaultRoomSize = 6
 	// maxUtilization is the share of CPU or egress that admission plans to fill,
@@ -33,11 +37,14 @@ const (
 
 // Resources are a node's limits and its measured use of them.
 type Resources struct {
-	MaxParticipants int
+	// MaxUnmeasuredParticipants is the part of MaxParticipants that is admitted before its cost is known.
+	MaxParticipants, MaxUnmeasuredParticipants int
 	// ActiveCount is the number of participants that caused the measured use.
 	ActiveCount int
 	// UnmeasuredCount is the number of participants that were admitted or reserved too recently for Egress to show them.
 	UnmeasuredCount int
+	// EstablishedCount is the number that were admitted or reserved early enough for CPUUtilization to show their full cost.
+	EstablishedCount int
 	// CPUUtilization is the workers' mean busy share, plus what their shedding saves.
 	CPUUtilization float64
 	// EgressLimit is 0 if there is none.
@@ -59,6 +66,16 @@ func (r Resources) GetRoomCapacity() Capacity {
 	if r.EgressLimit > 0 && r.UnmeasuredCount > minSurgeCount {
 		forecast := r.Egress + bwe.Bitrate(r.UnmeasuredCount)*expectedEgress
 		capacity = capacity.limitByUtilization(r.ActiveCount+r.UnmeasuredCount, float64(forecast)/float64(r.EgressLimit), "egress")
+	}
+	return capacity
+}
+
+// GetSurgeCapacity returns the capacity that the established participants have proved, if they cause all CPU use.
+// Newcomers cost less at first, so a surge inflates GetRoomCapacity.
+func (r Resources) GetSurgeCapacity() Capacity {
+	capacity := Capacity{r.MaxParticipants, "CPU, until it has been measured with the latest joins,"}
+	if maxCount := float64(r.EstablishedCount) * maxUtilization; maxCount < float64(capacity.Count)*r.CPUUtilization {
+		capacity.Count = max(int(maxCount/r.CPUUtilization), r.MaxUnmeasuredParticipants)
 	}
 	return capacity
 }

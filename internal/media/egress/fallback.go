@@ -180,7 +180,7 @@ func (t *tile) describeFallback(now eventloop.Time, request *allocator.Tile) {
 	if now < link.upgradeTime {
 		request.MaxLayer = 0
 	}
-	if t.getSharpPauseReason(now) != "" || t.receiver.GetShedding().PausedShare > 0 {
+	if t.getSharpPauseReason(now) != "" || t.receiver.GetShedding().IsFallbackOnly {
 		request.Costs = &noCosts
 	}
 }

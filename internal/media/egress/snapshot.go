@@ -54,7 +54,7 @@ func (v *view) sendSnapshots(now eventloop.Time) {
 				t.requestSnapshot(now, keyframe.Recovery)
 				continue
 			}
-		case !isCapped || isUrgent || v.receiver.GetShedding().PausedShare > 0:
+		case !isCapped || isUrgent || v.receiver.GetShedding().IsFallbackOnly:
 			continue
 		case !hasKeyframe || chain[0].CaptureTime < max(t.slot.keyframeTime, now.Add(-snapshotInterval)):
 			t.requestSnapshot(now, keyframe.Upgrade)

@@ -121,3 +121,28 @@ func TestSocketOverflowIsNotUplinkLoss(t *testing.T) {
 		}
 	}
 }
+
+func TestSheddingSendsOnlyFallbackStreamsBeforeItPausesATile(t *testing.T) {
+	const tileCount = 3
+	call := newTestCall(t)
+	clock := call.startBusyClock()
+	subscription := protocol.Subscription{AcceptsFallback: true, AcceptsParity: true}
+	for range tileCount {
+		track := protocol.Track{MemberID: call.addFallbackSender(goodLink).id, Source: protocol.SourceCamera}
+		subscription.Tiles = append(subscription.Tiles, protocol.Tile{Track: track, Height: 180})
+	}
+	receiver := call.addClient(clientConfig{capabilities: fallbackCapabilities, up: goodLink, down: goodLink, extraSlotCount: tileCount - testSlotCount})
+	receiver.ignoresReferences = true
+	receiver.participant.SetSubscription(subscription)
+	call.loop.RunFor(3 * time.Second)
+	for clock.utilization = 1; call.engine.UpdateShedding() < 6; {
+		call.loop.RunFor(10 * time.Millisecond)
+	}
+	clock.utilization = 0.87
+	call.loop.RunFor(2 * time.Second)
+	fallbackCount := len(receiver.fallbackPictures)
+	sharpCount := len(receiver.collectPictures(2 * time.Second))
+	if fallbackCount = len(receiver.fallbackPictures) - fallbackCount; sharpCount != 0 || fallbackCount < tileCount*19 {
+		t.Errorf("level 6: expected no sharp picture and %d fallback pictures in 2 s, actual %d and %d", tileCount*19, sharpCount, fallbackCount)
+	}
+}

@@ -22,7 +22,7 @@ const (
 	backlogRampTime = 500 * time.Millisecond
 	// maxStandingDelay is a wait in the socket buffer that only a backlog imposes on every packet of an interval.
 	maxStandingDelay = 10 * time.Millisecond
-	// Tiles pause just above maxUnpausedLevel, and each needs a keyframe to resume. So the level passes it only
+	// Sharp streams stop just above maxUnpausedLevel, and each needs a keyframe to resume. So the level passes it only
 	// after pauseDelay, in which the senders stop their upper layers, and at pauseRateShare of the rate.
 	maxUnpausedLevel = 5
 	pauseDelay       = 3 * time.Second

@@ -14,6 +14,8 @@ type Step struct {
 	SavesPackets bool
 	// DroppedTemporalCount and DroppedLayerCount are taken from the top.
 	DroppedTemporalCount, DroppedLayerCount int
+	// IsFallbackOnly stops the sharp stream of each tile that has a fallback stream.
+	IsFallbackOnly bool
 	// PausedShare is the part of the tiles that is paused, last tile first.
 	PausedShare float64
 }
@@ -21,14 +23,14 @@ type Step struct {
 // steps is in order of the quality lost for the CPU saved. No step touches audio.
 var steps = [...]Step{
 	{},
-	{true, 0, 0, 0},
-	{true, 1, 0, 0},
-	{true, 1, 1, 0},
-	{true, 1, 2, 0},
-	{true, 2, 2, 0},
-	{true, 2, 2, 0.4},
-	{true, 2, 2, 0.8},
-	{true, 2, 2, 1},
+	{true, 0, 0, false, 0},
+	{true, 1, 0, false, 0},
+	{true, 1, 1, false, 0},
+	{true, 1, 2, false, 0},
+	{true, 2, 2, false, 0},
+	{true, 2, 2, true, 0},
+	{true, 2, 2, true, 0.6},
+	{true, 2, 2, true, 1},
 }
 
 const (

@@ -1,10 +1,12 @@
 package control_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/placement"
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 )
@@ -37,6 +39,36 @@ func TestRetriesOfASurgeFollowItsMeasuredEgress(t *testing.T) {
 		c.Loop.RunFor(8 * time.Second)
 		if count := len(listAdmitted(clients)); count < test.minCount || count > test.maxCount {
 			t.Errorf("%d joins of %d bit/s each were admitted in 8 s, expected %d to %d", count, test.egress, test.minCount, test.maxCount)
+		}
+	}
+}
+
+// A newcomer causes almost no load in its first seconds.
+func TestSurgeIsAdmittedOnlyAsFarAsMeasuredCPUAllows(t *testing.T) {
+	t.Parallel()
+	const cameraCost, audioCost = 0.85 / placement.UnmeasuredParticipantsPerWorker, 0.001
+	for name, test := range map[string]struct {
+		maxParticipants    int
+		cost               float64
+		minCount, maxCount int
+	}{
+		"cameras":          {0, cameraCost, 210, 230},
+		"audio":            {0, audioCost, 420, 420},
+		"configured limit": {450, cameraCost, 420, 420},
+	} {
+		c := controltest.New(t, controltest.Options{NodeCount: 1, WorkerCount: 1, MaxParticipants: test.maxParticipants})
+		workers := c.Nodes[0].Workers
+		workers.CPUPerSession = test.cost / 10
+		clients := startSurge(c, "early", []int{6}, 0, false)
+		c.Loop.RunFor(time.Second)
+		for index := range 69 {
+			clients = append(clients, startSurge(c, fmt.Sprint(index, "-"), []int{6}, 0, false)...)
+			c.Loop.RunFor(50 * time.Millisecond)
+		}
+		workers.CPUPerSession = test.cost
+		c.Loop.RunFor(25 * time.Second)
+		if count := len(listAdmitted(clients)); count < test.minCount || count > test.maxCount {
+			t.Errorf("%s: %d joins were admitted, expected %d to %d", name, count, test.minCount, test.maxCount)
 		}
 	}
 }

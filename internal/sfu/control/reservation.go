@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/placement"
@@ -34,12 +35,14 @@ func (n *Node) admitRoom(sizeHint int) (expectedCount int, refusal *protocol.Err
 }
 
 func (n *Node) checkRoomCapacity(sizeHint int) (expectedCount int, refusal *protocol.Error) {
-	capacity := n.getResources().GetRoomCapacity()
+	resources, load := n.getResources(), n.getAdmissionLoad()
+	capacity := resources.GetRoomCapacity()
 	expectedCount = placement.GetExpectedSize(sizeHint, capacity.Count)
 	if n.mediaPath.IsOutOfService() {
 		capacity = placement.Capacity{Resource: "faulty media path"}
 	}
-	return expectedCount, capacity.Admit(n.getAdmissionLoad(), expectedCount)
+	// The room's own size does not count against the surge capacity, or an empty node would never take a large one.
+	return expectedCount, cmp.Or(capacity.Admit(load, expectedCount), resources.GetSurgeCapacity().Admit(load, 1))
 }
 
 // A room that needsAdmission is released if its node does not suit a first join, so that the gateway places it by that

@@ -26,6 +26,8 @@ const (
 	lossSmoothing = 0.35
 	// arrivalSmoothing is a time constant of four seconds, in which a newcomer connects and its estimate rises.
 	arrivalSmoothing = 0.05
+	// establishmentTime covers a newcomer's connection and slow start, and loadSmoothing.
+	establishmentTime = 12 * time.Second
 	// utilizationPerSheddingStep is about what one step saves. Without it, a worker that sheds would seem to have capacity.
 	utilizationPerSheddingStep = 0.15
 	statsTimeout               = time.Second
@@ -92,6 +94,9 @@ type Pool struct {
 	egress, activeCount float64
 	// settledCount follows Occupancy.ReservedCount, with the delay after which egress shows a newcomer.
 	settledCount float64
+	// reservedCounts is a ring of Occupancy.ReservedCount at the latest measurements, and establishedCount its minimum.
+	reservedCounts                     [establishmentTime / MeasurementInterval]int
+	measurementCount, establishedCount int
 
 	statsCallbacks map[uint64]func(forwarder.ParticipantStats)
 	lastStatsID    uint64
@@ -197,6 +202,8 @@ func (p *Pool) MeasureLoad(occupancy Occupancy) {
 		p.egress += loadSmoothing * (float64(byteCount)*8/elapsed - p.egress)
 		p.activeCount += loadSmoothing * (float64(occupancy.ParticipantCount) - p.activeCount)
 		p.settledCount = min(p.settledCount+arrivalSmoothing*(float64(occupancy.ReservedCount)-p.settledCount), float64(occupancy.ReservedCount))
+		p.reservedCounts[p.measurementCount%len(p.reservedCounts)] = occupancy.ReservedCount
+		p.measurementCount, p.establishedCount = p.measurementCount+1, slices.Min(p.reservedCounts[:])
 		copy(p.measured, p.replies)
 		p.measureTime = p.probeTime
 	}
@@ -224,8 +231,10 @@ func (p *Pool) GetResources(reservedCount int) placement.Resources {
 	return placement.Resources{
 		MaxParticipants: cmp.Or(p.config.MaxParticipants, placement.DefaultParticipantsPerWorker*len(p.replies)),
 		ActiveCount:     int(p.activeCount), CPUUtilization: p.usage.CPUDemand,
-		UnmeasuredCount: max(0, reservedCount-int(p.settledCount)),
-		Egress:          bwe.Bitrate(p.egress), EgressLimit: p.config.EgressLimit,
+		MaxUnmeasuredParticipants: cmp.Or(p.config.MaxParticipants, placement.UnmeasuredParticipantsPerWorker*len(p.replies)),
+		EstablishedCount:          p.establishedCount,
+		UnmeasuredCount:           max(0, reservedCount-int(p.settledCount)),
+		Egress:                    bwe.Bitrate(p.egress), EgressLimit: p.config.EgressLimit,
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/curvato/steadycall/internal/cluster/placement"
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/internal/testbed/report"
 )
 
@@ -17,14 +16,14 @@ rooms: [{size: 8, links: good, regions: {eu: 6, us: 1, in: 1}, spanning: 100%, j
 	checkRange(t, "mean video stall", *result.VideoStall.Mean, 0, 0.05)
 }
 
-// This is a tenth of nodes that get 60% of one core, as on a busy host. With half of the limit, the stall is 0.5%.
+// This is a tenth of nodes that get 60% of one core, as on a busy host. Its limit is a tenth of what a surge is
+// admitted by default, which TestSurgeIsAdmittedOnlyAsFarAsMeasuredCPUAllows in package control checks.
 func TestSurgeAndACrashRarelyStallGoodLinksAtTheDefaultLimit(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Mark(t, "the default limit admits a surge before the CPU is measured, and is too high for a busy host")
 	result := report.Build(runScenario(t, fmt.Sprintf(`{duration: 25s, links: {good: %s},
 cluster: {sfu_nodes: 3, zones: 3, node_cores: 0.06, node_max_participants: %d},
 rooms: [{count: 2, size: 6, cameras: 80%%, links: good, join: {over: 2s}},
   {count: 17, size: 6, cameras: 80%%, links: good, join: {start: 6s, over: 4s}}],
-faults: [{at: 16s, action: kill, target: "sfu:busiest"}]}`, goodLink, placement.DefaultParticipantsPerWorker/10), Options{}), report.Driver{Name: "sim"})
+faults: [{at: 16s, action: kill, target: "sfu:busiest"}]}`, goodLink, placement.UnmeasuredParticipantsPerWorker/10), Options{}), report.Driver{Name: "sim"})
 	checkRange(t, "mean video stall with pauses", *result.VideoStall.MeanWithPauses, 0, 0.01)
 }

@@ -1,0 +1,31 @@
+# The default limit admitted twice what a node carries
+
+**Found by** the runs of `twice-the-load.yaml` (K29), and by a scenario of an independent tester (a model): three nodes of one core, a surge of 1,020 joins beside 300 members, and then a crash.
+
+**How it showed.** Good links stalled for 1.6% of the time, or 9.9% on a busy host, half of it in paused tiles.
+
+**Cause.** A node projects its capacity from its participants and its CPU use. A newcomer counts at once, but costs little until it has connected and ended its slow start. So a surge raised the projection, and only the limit of 450 a core held.
+Shedding then paused 40% of the tiles in the same step in which it went down to the fallback streams.
+
+**Fix.** With the default limit, a node takes a new room beyond 220 participants a worker only if its CPU use, attributed wholly to those who have been there for 12 s, shows that it fits. Resumes, rejoins and takeovers pass no admission, as before.
+Shedding step 6 now sends only the fallback streams, and step 7 pauses 60% of the tiles.
+
+| Option | Result |
+|---|---|
+| A default of 250 | The test at a tenth of the size failed on 3 of 10 seeds, with up to 1.6%. On real processes the stall was 0.40%, at 83% quality. |
+| A default of 220 | 0.15 to 0.81% on those seeds, and 0.47% at 91% quality. But calls without cameras lost half their capacity, and nodes of one core refused a quarter of the brief's peak in `TestLoadIsBalancedAndControlTrafficIsFlat`. |
+| Count only settled participants, above 30% utilization and half of any limit | No gain: 1.5 to 14%. The surge is admitted before the utilization reaches 30%. |
+| **220 until measured, and 450 after** | Chosen. A limit that an operator sets is a measurement, and applies at once. |
+
+`load` of that scenario on two nodes of one core, with 384 members and 55 s, on a host with a load average over 70; one run each:
+
+| | Admitted | Good links: stall; quality; delay at p95 |
+|---|---|---|
+| Before | 360 | 0.66%; 39%; 185 ms |
+| After | 252 | 0.66%; 90%; 175 ms |
+
+The generator had only two cores, so this run does not reach 450, and does not show the stall of the report. Nor does `sim` at full size: 0.18% on one core and 0.26% on 0.6, since it charges 3 µs for a packet.
+
+**Cost.** By default, a surge beyond 220 a worker waits up to 12 s even if it has no cameras. A client without fallback streams saves nothing at step 6.
+
+**Tests.** `TestSurgeIsAdmittedOnlyAsFarAsMeasuredCPUAllows`, `TestSurgeAndACrashRarelyStallGoodLinksAtTheDefaultLimit`, `TestSheddingSendsOnlyFallbackStreamsBeforeItPausesATile`.
