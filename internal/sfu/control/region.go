@@ -41,6 +41,54 @@ func (n *Node) getPartitionAge() (age time.Duration) {
 	return age
 }
 
+// A message needs less than maxDismissalDelay to tell a node that it no longer holds a room. By maxTakeoverDelay into a
+// partition, a standby beyond it has taken the room if it will, and this node has noticed the loss of the clients.
+const maxDismissalDelay, maxTakeoverDelay = 3 * time.Second, 10 * time.Second
+
+// holderHistory tells in which regions other nodes have held a room.
+type holderHistory struct {
+	// standbyTimes holds, by region, when the room last dropped a standby there.
+	standbyTimes map[string]eventloop.RunningTime
+	// inheritanceTime is when this node claimed the room with members, whose earlier holders may be anywhere, or 0.
+	inheritanceTime eventloop.RunningTime
+}
+
+func (r *ownedRoom) recordStandbyRegion(address string) {
+	if region := r.node.peers.GetRegion(address); region != r.node.self.Region {
+		if r.holders.standbyTimes == nil {
+			r.holders.standbyTimes = map[string]eventloop.RunningTime{}
+		}
+		r.holders.standbyTimes[region] = r.node.monitor.GetRunningTime()
+	}
+}
+
+func (h roomHost) MayHaveCutOffOwner(witnessTime eventloop.RunningTime) bool {
+	r, n, writer := h.room, h.room.node, h.room.roster.GetWriter()
+	if writer == nil {
+		return true
+	}
+	header := writer.GetHeader()
+	addresses := append(header.Exposure.ListAddresses(), header.Standby.Address, header.SecondStandby.Address)
+	sectionCounts := map[string]int{}
+	if r.hub != nil {
+		r.hub.RaiseSectionCounts(sectionCounts)
+	}
+	for region, replyTime := range n.regionReplyTimes {
+		if !n.isRegionCutOff(region) || witnessTime.Sub(replyTime) > maxTakeoverDelay {
+			continue
+		}
+		mayBeInRegion := func(address string) bool {
+			node := n.registry.GetRecord(address)
+			return address != "" && (node == nil || node.Region == region)
+		}
+		if replyTime.Sub(max(r.holders.standbyTimes[region], r.holders.inheritanceTime)) < maxDismissalDelay ||
+			sectionCounts[region] > 0 || slices.ContainsFunc(addresses, mayBeInRegion) {
+			return true
+		}
+	}
+	return false
+}
+
 // updateRegions follows a change of the registry.
 func (n *Node) updateRegions() {
 	// An inactive node gets no heartbeats. It has drained, unless its region was already silent.

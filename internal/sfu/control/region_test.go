@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/gateway"
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -327,7 +326,6 @@ func TestMemberOfARoomInAnotherRegionTimesOutDuringAPartition(t *testing.T) {
 }
 
 func TestLastMembersOfARoomInAnotherRegionTimeOutDuringAPartition(t *testing.T) {
-	expectedfailure.Mark(t, "without a member that has stayed, a standby in the silent region may have taken the room over")
 	c := newRegionalCluster(t, 2, 0)
 	clients := joinFromRegions(c, "room", "us", "us")
 	c.Loop.RunFor(3 * time.Second)
@@ -336,6 +334,60 @@ func TestLastMembersOfARoomInAnotherRegionTimeOutDuringAPartition(t *testing.T) 
 	}
 	setOffline(clients, true)
 	c.WaitUntil(time.Minute, "the members time out", func() bool { return len(c.ReadRoster("room").Members) == 0 })
+}
+
+func isolateRegion(c *controltest.Cluster, region string) {
+	for _, process := range c.ListRegionProcesses(region) {
+		process.SetIsolation(true, true)
+	}
+}
+
+// joinThroughGateway joins one client for each of regions, through the gateway of us.
+func joinThroughGateway(c *controltest.Cluster, regions ...string) (clients []*controltest.Client) {
+	for _, region := range regions {
+		client := c.NewClient("room")
+		client.Claims.Region, client.OnlyGateway = region, c.Gateways[0]
+		clients = append(clients, client.Start())
+		c.Loop.RunFor(3 * time.Second)
+	}
+	return clients
+}
+
+func TestMemberOfAFurtherSectionTimesOutDuringAPartition(t *testing.T) {
+	c := newRegionalCluster(t, 2, 0)
+	clients := joinThroughGateway(c, "us", "eu")
+	isolateRegion(c, "in")
+	clients[1].IsOffline = true
+	c.WaitUntil(time.Minute, "the member times out", func() bool { return len(c.ReadRoster("room").Members) == 1 })
+}
+
+func TestMembersOfARoomThatOpensDuringAPartitionTimeOut(t *testing.T) {
+	c := newRegionalCluster(t, 2, 0)
+	isolateRegion(c, "eu")
+	c.Loop.RunFor(10 * time.Second)
+	setOffline(joinThroughGateway(c, "us", "us"), true)
+	c.WaitUntil(time.Minute, "the members time out", func() bool { return len(c.ReadRoster("room").Members) == 0 })
+}
+
+func TestLastMembersTimeOutOnceTheirRoomHasStayedThroughTheLossOfItsFarStandby(t *testing.T) {
+	c := newRegionalCluster(t, 2, 0)
+	clients := joinThroughGateway(c, "us", "us")
+	isolateRegion(c, "eu")
+	c.Loop.RunFor(15 * time.Second)
+	setOffline(clients, true)
+	c.WaitUntil(time.Minute, "the members time out", func() bool { return len(c.ReadRoster("room").Members) == 0 })
+}
+
+func TestMembersWhoMayHaveFollowedACutOffStandbyStayListed(t *testing.T) {
+	for _, regions := range [][]string{{"us"}, {"us", "us"}, {"us", "in"}} {
+		c := newRegionalCluster(t, 2, 0)
+		clients := joinThroughGateway(c, regions...)
+		isolateRegion(c, "eu")
+		setOffline(clients, true)
+		if c.Loop.RunFor(2 * time.Minute); len(c.ReadRoster("room").Members) != len(regions) {
+			t.Errorf("members in %v: expected all to be listed, actual %d", regions, len(c.ReadRoster("room").Members))
+		}
+	}
 }
 
 func TestRetireTakesARegion(t *testing.T) {

@@ -118,7 +118,10 @@ func (r replicatedRoom) NeedsStandbys() bool {
 	return r.participantCount > 0 || r.roster.GetMemberCount() > 0 || r.reservation.isPending || r.roster.HasStateToKeep()
 }
 
-func (r replicatedRoom) HandleDrop(link *replication.Link) { r.media.HandleStandbyDrop(link.Epoch) }
+func (r replicatedRoom) HandleDrop(link *replication.Link) {
+	r.recordStandbyRegion(link.Address)
+	r.media.HandleStandbyDrop(link.Epoch)
+}
 
 func (r replicatedRoom) HandleAppointment() {
 	r.mover.HandleAppointment()

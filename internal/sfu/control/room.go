@@ -50,6 +50,7 @@ type ownedRoom struct {
 	isRecovered bool
 	sizeLimit   detector.RoomSizeLimit
 	dampedUntil eventloop.Time
+	holders     holderHistory
 	// unsentCalls wait for sendCallsToHub.
 	unsentCalls []*calls.Call
 	// clientLosses is from the latest complete survey.
@@ -111,6 +112,9 @@ func (n *Node) openClaimedRoom(previous roster.Header, grant roster.Grant, write
 func (r *ownedRoom) installWriter(previous roster.Header, writer *roster.Writer) {
 	writer.HandleFenced, writer.HandleLoss = r.yieldOwnership, r.reportLoss
 	r.roster.SetWriter(writer)
+	if previous.MemberCount > 0 {
+		r.holders.inheritanceTime = r.node.monitor.GetRunningTime()
+	}
 	for _, link := range r.standbys.ListLinks() {
 		// The previous owner may have dropped an adopted standby just before its failure.
 		if link.IsDropped() {

@@ -72,24 +72,24 @@ func (m *Member) mayAwaitSaturatedGateway() bool {
 }
 
 // mayAwaitPartition reports whether the member may be beyond a partition between regions. That includes a member of
-// any region that a gateway and another owner on that side serve, unless the room has evidently stayed with this owner.
+// any region that a gateway and another owner on that side serve. A further section judges that for its own members.
 func (m *Member) mayAwaitPartition() bool {
 	r, config := m.room, &m.room.service.config
 	if m.state.Record.Region == "" || config.GetPartitionAge() == 0 {
 		return false
 	}
-	hasRoomStayed := r.witnessTime != 0 && config.GetRunningTime().Sub(r.witnessTime) < witnessTimeout
-	link := config.Gateways.Get(m.state.GatewayAddress)
-	return !hasRoomStayed || !m.isLocal() || config.IsRegionCutOff(m.state.Record.Region) || link == nil || link.IsSilent()
+	witnessTime := r.witnessTime
+	if link := config.Gateways.Get(m.state.GatewayAddress); link == nil || link.IsSilent() {
+		// This member may have a new session through that gateway, although the others have stayed.
+		witnessTime = 0
+	}
+	return config.IsRegionCutOff(m.state.Record.Region) || m.isLocal() && r.host.MayHaveCutOffOwner(witnessTime)
 }
-
-// witnessTimeout spans two ticks of a room.
-const witnessTimeout = 2500 * time.Millisecond
 
 // updateWitness notes an attached member whose media this owner has had on one session since before a partition
 // between regions. A takeover on the other side would have nominated another path to that member.
 func (m *Member) updateWitness(now eventloop.RunningTime) {
-	if !m.media.IsConnected() || m.connectedSessionID != m.state.Session.ID {
+	if !m.isLocal() || !m.media.IsConnected() || m.connectedSessionID != m.state.Session.ID {
 		m.connectedSessionID, m.connectedTime = m.state.Session.ID, now
 	} else if age := m.room.service.config.GetPartitionAge(); age != 0 && m.attachment != nil && now.Sub(m.connectedTime) > age {
 		m.room.witnessTime = now

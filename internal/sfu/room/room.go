@@ -52,6 +52,9 @@ type Host interface {
 	AdmitMember(request *wire.Attach) Admission
 	// IsDeferringJoins reports whether joins must wait for Room.RunDeferred.
 	IsDeferringJoins() bool
+	// MayHaveCutOffOwner reports whether a node in a silent region may own the room, or one of its sections. At witnessTime, which may be 0,
+	// a member still had its media with this owner.
+	MayHaveCutOffOwner(witnessTime eventloop.RunningTime) bool
 	// CheckSections returns the state of a stored restriction in the room's further sections. Room.AdvanceEnforcement
 	// repeats the call until it has answered the request.
 	// memberIDs also has the members whose clients have acknowledged it.

@@ -68,6 +68,7 @@ func (o *testOwner) HandleCountChange()                                 {}
 func (o *testOwner) AdmitRoom(*wire.Attach, func(*protocol.Error)) bool { return true }
 func (o *testOwner) AdmitMember(*wire.Attach) room.Admission            { return room.Admission{} }
 func (o *testOwner) HandleLeaveAck(*roster.Record)                      {}
+func (o *testOwner) MayHaveCutOffOwner(eventloop.RunningTime) bool      { return false }
 func (o *testOwner) IsDeferringJoins() bool                             { return false }
 
 func (o *testOwner) CheckSections(wire.SectionRestriction, []protocol.MemberID) wire.Enforcement {
