@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -60,6 +61,17 @@ func TestJoinThatIsRepeatedInALaterMeetingOfATrimmedRoomAddsNoMember(t *testing.
 	checkOperationCode(t, c, "remove", removed, "")
 	c.WaitUntil(2*roster.Retention, "the room is trimmed", func() bool { return c.ReadHeader(room).TrimmedVersion != 0 })
 	c.StartRoom(room, 1)
+	checkRepeatedJoinHasLeft(t, c, former)
+}
+
+func TestArchivedJoinThatIsRepeatedAfterATakeoverAddsNoMember(t *testing.T) {
+	expectedfailure.Mark(t, "only the claim of an empty room reads the archived joins")
+	c := controltest.New(t, controltest.Options{})
+	former := joinAndLeaveWithLongToken(c)
+	c.WaitUntil(2*roster.Retention, "the room is deleted", func() bool { return !c.ReadHeader(room).IsStored() })
+	c.StartRoom(room, 1)
+	killRoomOwner(c)
+	c.Loop.RunFor(3 * time.Second)
 	checkRepeatedJoinHasLeft(t, c, former)
 }
 
