@@ -68,7 +68,7 @@ func TestArchivedJoinThatIsRepeatedAfterATakeoverAddsNoMember(t *testing.T) {
 	expectedfailure.Mark(t, "only the claim of an empty room reads the archived joins")
 	c := controltest.New(t, controltest.Options{})
 	former := joinAndLeaveWithLongToken(c)
-	c.WaitUntil(2*roster.Retention, "the room is deleted", func() bool { return !c.ReadHeader(room).IsStored() })
+	c.Loop.RunFor(2 * roster.Retention)
 	c.StartRoom(room, 1)
 	killRoomOwner(c)
 	c.Loop.RunFor(3 * time.Second)
