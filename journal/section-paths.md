@@ -37,6 +37,10 @@ A move for capacity or towards the members first tests its target in the same wa
 | One direction of UDP, one pair of three sections, or all UDP to one node, in `controltest` | Under 5 s | 1 |
 | All UDP to a node with ten sections | Under 5 s | 10 |
 | All UDP between two regions | Under 7 s | 1, and 1 back after the repair |
+| Three random paths among five sections in one region, 60 seeds | Under 10 s | 1 to 3 |
+
+A partition between regions moved no section for a path, in one run of `sim` with 849 people and one of `load` with 290.
+That `load` showed a mistake: the probes of the whole partition were answered together at its end, and counted as four failures in a row. `RelayUnreachable` then fired for about a second. Failures now count only 150 ms apart.
 
 ## Cost and limits
 

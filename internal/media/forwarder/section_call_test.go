@@ -40,6 +40,8 @@ type sectionOwner struct {
 	engines    [2]*forwarder.Engine
 	speakers   protocol.Speakers
 	isDown     bool
+	// overdueIndexes is the latest argument of HandleOverdueSections.
+	overdueIndexes []int
 	// sentBytes is by the index of the receiving section.
 	sentBytes map[int]int
 }
@@ -64,7 +66,8 @@ func (c *sectionCall) addNode(section relay.Section, loop *eventloop.Loop) *sect
 		owner.engines[index] = forwarder.NewEngine(loop)
 		owner.partitions[index] = owner.engines[index].NewRoom(forwarder.RoomConfig{
 			Epoch: testEpoch, Random: c.random,
-			HandleSpeakers: func(speakers protocol.Speakers) { owner.speakers = speakers },
+			HandleSpeakers:        func(speakers protocol.Speakers) { owner.speakers = speakers },
+			HandleOverdueSections: func(indexes []int) { owner.overdueIndexes = indexes },
 			SendRelay: func(batch *forwarder.RelayBatch) {
 				loop.RunAfter(2*time.Millisecond, func() { owner.partitions[1-index].HandleRelay(index, batch) })
 			},

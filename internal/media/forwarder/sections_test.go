@@ -469,3 +469,17 @@ func TestChainIsNotReplayedOnceTheSenderMayHaveMoved(t *testing.T) {
 		}
 	}
 }
+
+func TestSectionIsOverdueWhileItsReportsAreMissingForOverASecond(t *testing.T) {
+	call := newSectionCall(t, "a", "a", "b")
+	for _, step := range []struct {
+		regionLoss float64
+		duration   time.Duration
+		expected   []int
+	}{{0, 3 * time.Second, nil}, {1, 900 * time.Millisecond, nil}, {1, 400 * time.Millisecond, []int{2}}, {0, time.Second, nil}} {
+		call.regionLoss = step.regionLoss
+		if call.loop.RunFor(step.duration); !slices.Equal(call.owners[0].overdueIndexes, step.expected) {
+			t.Errorf("%+v: actual %v", step, call.owners[0].overdueIndexes)
+		}
+	}
+}

@@ -2,9 +2,12 @@ package control_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 )
 
 func TestSectionLeavesACrashedOwnerForANodeWithAWorkingRelay(t *testing.T) {
@@ -214,4 +217,45 @@ func TestAllSectionsLeaveANodeWhoseRelayFails(t *testing.T) {
 	})
 	c.Loop.RunFor(30 * time.Second)
 	checkOwnerChangeCount(t, c, affectedCount)
+}
+
+func TestEndOfAPartitionShowsNoRelayFault(t *testing.T) {
+	t.Parallel()
+	c, clients := startSpanningCall(t, "eu", "us")
+	// The second fault keeps the sections from moving.
+	c.IsStoreDown = true
+	owner := clients[1].GetMediaNode()
+	owner.SetBlockedPeers(clients[0].GetMediaNode())
+	c.Loop.RunFor(10 * time.Second)
+	owner.SetBlockedPeers()
+	for range 200 {
+		c.Loop.RunFor(10 * time.Millisecond)
+		for _, node := range c.Nodes {
+			if peers := node.Node.GetStatus().RelayUnreachablePeers; len(peers) > 0 {
+				t.Fatalf("RelayUnreachablePeers of %s: expected none, actual %v", node.Address, peers)
+			}
+		}
+	}
+}
+
+func TestSectionsOfALargeRoomSettleAfterSeveralPathsBreak(t *testing.T) {
+	t.Parallel()
+	const sectionCount, pathCount = 5, 3
+	for seed := range uint64(6) {
+		c := controltest.New(t, controltest.Options{Seed: seed, NodeCount: 9, GatewayCount: 2, SectionSize: 2})
+		c.Loop.RunFor(3 * time.Second)
+		clients := joinFromRegions(c, room, make([]string, 2*sectionCount)...)
+		c.Loop.RunFor(3 * time.Second)
+		random, startCount := rand.New(rand.NewPCG(seed, 1)), countOwnerChanges(c)
+		for range pathCount {
+			target := clients[random.IntN(len(clients))].GetMediaNode()
+			target.RelayBlockedSources = append(target.RelayBlockedSources, clients[random.IntN(len(clients))].GetMediaNode())
+		}
+		c.WaitUntil(10*time.Second, fmt.Sprint("all sections exchange media with seed ", seed), func() bool { return canAllRelay(clients) })
+		c.Loop.RunFor(15 * time.Second)
+		if moveCount := countOwnerChanges(c) - startCount; !canAllRelay(clients) || moveCount > sectionCount {
+			t.Errorf("seed %d: expected working paths after at most %d moves, actual %t after %d", seed, sectionCount, canAllRelay(clients), moveCount)
+		}
+		checkSingleSessions(t, clients)
+	}
 }

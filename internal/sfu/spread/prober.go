@@ -55,6 +55,8 @@ type relayPath struct {
 	// datagramTime is the arrival of the peer's latest datagram, and messageTime that of its latest wire.RelayProbe.
 	datagramTime, messageTime, nextProbeTime eventloop.Time
 	failedCount                              int
+	// failureTime is when failedCount last rose.
+	failureTime eventloop.Time
 	// testTime is that of the latest TestPath, and proofTime that of the latest reply that has proven both directions.
 	testTime, nextTestTime, proofTime eventloop.Time
 }
@@ -143,6 +145,11 @@ func (p *Prober) HandleReply(address string, probe *wire.RelayProbe) {
 		return
 	}
 	path.nextProbeTime = p.config.Loop.Now().Add(probeRetryInterval)
+	// The replies to the probes of a whole partition arrive together, before any datagram that they cause.
+	if p.config.Loop.Now().Sub(path.failureTime) < testInterval {
+		return
+	}
+	path.failureTime = p.config.Loop.Now()
 	if path.failedCount++; path.failedCount == maxFailedProbes {
 		p.config.Logger.Error("UDP to or from a peer's sfu.relay_advertise fails, so no section opens there", "peer", address,
 			"peerRelayAddress", probe.Address, "isPeerReceiving", isPeerReceiving,
