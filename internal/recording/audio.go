@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -16,6 +17,10 @@ const (
 	// maxAudioError is how far a packet can be from its capture time and still continue the previous one. A lower
 	// value improves lip sync, and corrects more often by a silence or a dropped packet.
 	maxAudioError = 15 * time.Millisecond
+	// maxAudioLag is how late a packet may be stored after the clock was set back. The next pause removes that lag.
+	maxAudioLag = 35 * time.Millisecond
+	// minDriftInterval is the least continuous sound that loses one packet to a fast clock, without a gap.
+	minDriftInterval = 10 * time.Second
 	// In a pause, Opus describes the background noise with frames of at most maxNoiseDuration in all, every 400 ms.
 	minNoiseInterval, maxNoiseDuration = 300 * time.Millisecond, 40 * time.Millisecond
 )
@@ -39,6 +44,10 @@ type audioState struct {
 	arrivalTime time.Duration
 	// noiseEndTime ends the latest comfort noise, which is not written.
 	noiseEndTime time.Duration
+	// alignmentTime is when a pause or a discarded packet last aligned the file with the capture times.
+	alignmentTime time.Duration
+	// isDiscarding means that the lag has exceeded maxAudioLag, and is not yet within maxAudioError again.
+	isDiscarding bool
 }
 
 // follows reports whether p is a later packet of the same spell of sound as other.
@@ -84,13 +93,16 @@ func (t *track) findNoiseEnd(packet, previous audioPacket) time.Duration {
 		return 0
 	}
 	endTime := packet.captureTime + opus.GetDuration(packet.Data)
+	// A sender that omits its silence can send a real sound of this length, so the encoder must confirm the pause.
+	isInactive, endsWithDTX := opus.IsInactive(packet.Data), opus.IsDTX(packet.Data)
 	for _, next := range t.audio.pending {
 		if next.captureTime-endTime > maxNoiseDuration {
 			break
 		}
 		endTime = max(endTime, next.captureTime+opus.GetDuration(next.Data))
+		isInactive, endsWithDTX = isInactive && opus.IsInactive(next.Data), opus.IsDTX(next.Data)
 	}
-	if endTime-packet.captureTime > maxNoiseDuration+maxAudioError {
+	if endTime-packet.captureTime > maxNoiseDuration+maxAudioError || !isInactive && !endsWithDTX {
 		return 0
 	}
 	return endTime
@@ -102,6 +114,29 @@ func (p audioPacket) continues(other audioPacket) bool {
 		time.Duration(p.Timestamp-other.Timestamp)*time.Second/profile.AudioClockRate == opus.GetDuration(other.Data)
 }
 
+// discardOverlap reports whether the file already has other sound at the time of packet, and lists that loss.
+func (t *track) discardOverlap(packet, previous audioPacket) bool {
+	a, lag := &t.audio, t.endTime-packet.captureTime
+	switch {
+	case lag <= maxAudioError:
+		if a.isDiscarding || lag < -maxAudioError {
+			a.alignmentTime, a.isDiscarding = packet.captureTime, false
+		}
+		return false
+	case !packet.continues(previous) && bytes.Equal(packet.Data, previous.Data):
+		// A new owner can repeat the previous owner's last packet.
+	case lag > maxAudioLag || a.isDiscarding:
+		lost := period{packet.captureTime, packet.captureTime + opus.GetDuration(packet.Data)}
+		t.written, a.isDiscarding = t.written.subtract(periodSet{lost}), true
+		t.lost.addPeriod(lost.start, lost.end)
+	case packet.captureTime-a.alignmentTime < minDriftInterval:
+		return false
+	default:
+		a.alignmentTime = packet.captureTime
+	}
+	return true
+}
+
 func (t *track) writeAudio(packet audioPacket) error {
 	previous, duration := t.audio.previous, opus.GetDuration(packet.Data)
 	t.audio.previous = packet
@@ -110,16 +145,12 @@ func (t *track) writeAudio(packet audioPacket) error {
 		return nil
 	}
 	if t.writer == nil {
+		t.audio.alignmentTime = packet.captureTime
 		t.written.addPeriod(packet.captureTime.Truncate(time.Millisecond), packet.captureTime+duration)
 		return t.writeFrame(webm.Frame{Time: packet.captureTime.Truncate(time.Millisecond), Duration: duration, Data: packet.Data})
 	}
 	pause, previousEnd := packet.captureTime-t.endTime, t.endTime
-	if pause < -maxAudioError {
-		// The clock has been set back, and not just drifted. The file has other sound at this time.
-		if end := packet.captureTime + duration; pause < -maxAudioError-duration && packet.continues(previous) {
-			t.written = t.written.subtract(periodSet{{packet.captureTime, end}})
-			t.lost.addPeriod(packet.captureTime, end)
-		}
+	if t.discardOverlap(packet, previous) {
 		return nil
 	}
 	for pause > maxAudioError && packet.captureTime-t.endTime >= 5*time.Millisecond {

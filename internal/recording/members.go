@@ -65,9 +65,9 @@ func (s *session) putMember(now time.Duration, entry protocol.Member) {
 	delete(s.formerMembers, entry.ID)
 	m := s.acquireMember(now, entry.ID)
 	m.Member, m.hasLeft = entry, false
-	for _, source := range []Source{SourceMicrophone, SourceCamera, SourceScreen} {
-		if m.isPublishing(source) {
-			s.acquireTrack(now, m, source)
+	for _, source := range activitySources {
+		if m.isPublishing(source) && m.tracks[source] == nil {
+			s.acquireTrack(now, m, source).isUnheard = source == SourceScreenAudio
 		}
 	}
 	for _, t := range m.tracks {

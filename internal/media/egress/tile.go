@@ -252,7 +252,8 @@ func (t *tile) replayChain(now eventloop.Time) {
 	}
 	t.markReplayWindows(len(t.queue) - len(replayed))
 	// A client that connects its element after this burst would see no frame of an idle screen. So the last one follows later, or again.
-	if isIdle {
+	// A recorder would store the repetition, and date the frames that queue behind it late.
+	if isIdle && !t.omitsHistory {
 		if len(replayed) == 1 {
 			t.enqueueCachedFrame(now, replayed[0])
 		}

@@ -176,6 +176,30 @@ func TestTileWithoutHistoryGetsNoEarlierPictureOfAnIdleScreen(t *testing.T) {
 	}
 }
 
+func TestTileWithoutHistoryGetsEachPictureOnceAndAtItsTime(t *testing.T) {
+	call := newTestCall(t)
+	screen := startScreenUntil(call, time.Second*3/2/frameRate)
+	call.loop.RunFor(10 * time.Second)
+	recorder := call.addClient(clientConfig{capabilities: datedRecorderCapabilities, up: goodLink, down: goodLink})
+	recorder.participant.SetSubscription(protocol.Subscription{Tiles: []protocol.Tile{
+		{Track: protocol.Track{MemberID: screen.id, Source: protocol.SourceScreen}, Height: 2160, OmitsHistory: true},
+	}})
+	for deadline := call.loop.Now().Add(10 * time.Second); len(recorder.collectPictures(50*time.Millisecond)) == 0; {
+		if call.loop.Now() > deadline {
+			t.Fatal("the recorder has no picture after 10 s")
+		}
+	}
+	changeTime := call.loop.Now()
+	screen.encodePicture(changeTime)
+	pictures := recorder.collectPictures(3 * time.Second)
+	if len(pictures) != 1 {
+		t.Fatalf("the recorder has %d further pictures, expected only the next change", len(pictures))
+	}
+	if timeError := pictures[0].header.CaptureTime.Sub(changeTime); timeError.Abs() > 50*time.Millisecond {
+		t.Errorf("the CaptureTime of the next change is off by %s, expected at most 50 ms", timeError)
+	}
+}
+
 // A browser's timestamps count samples, so they omit the time in which its track has delivered none.
 func TestSoundAfterAStallOfTheCaptureKeepsItsTrueTime(t *testing.T) {
 	call := newTestCall(t)

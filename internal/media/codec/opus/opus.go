@@ -28,3 +28,12 @@ func GetDuration(packet []byte) time.Duration {
 		return frameDuration * time.Duration(packet[1]&0x3f)
 	}
 }
+
+// IsDTX reports whether a packet has no coded frame, as at the start of a discontinuous transmission.
+func IsDTX(packet []byte) bool { return len(packet) <= 2 }
+
+// IsInactive reports whether the encoder has cleared the first voice activity flag of a packet with one frame
+// (RFC 6716, section 4.2.3). A CELT frame has no such flag.
+func IsInactive(packet []byte) bool {
+	return len(packet) > 1 && packet[0]>>3 < 16 && packet[0]&3 == 0 && packet[1]&0x80 == 0
+}

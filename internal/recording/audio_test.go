@@ -1,0 +1,95 @@
+package recording
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/curvato/steadycall/internal/media/activity"
+	"github.com/curvato/steadycall/protocol"
+)
+
+func TestClockStepDiscardsOnlyListedAudio(t *testing.T) {
+	const stepTime = 3 * time.Second
+	for _, changesNode := range []bool{false, true} {
+		for step := 10 * time.Millisecond; step <= 300*time.Millisecond; step += 10 * time.Millisecond {
+			f := startFixture(t, speaker)
+			f.runFor(4*time.Second, func() {
+				audio := newAudio(1, f.now)
+				if f.now >= stepTime {
+					audio.CaptureTime = audio.CaptureTime.Add(-step)
+					if changesNode {
+						audio.Sequence += 1000
+					}
+				}
+				f.addInput(audio)
+			})
+			track := f.finishRecording().Tracks[0]
+			missingTime := time.Duration(200-f.checkTimes(track, step)) * frameInterval
+			var expected []Gap
+			if step > maxAudioLag {
+				expected = []Gap{{(stepTime - step).Milliseconds(), (stepTime - step + missingTime).Milliseconds(), GapLost}}
+			}
+			if !slices.Equal(track.Gaps, expected) || (missingTime > 0) != (step > maxAudioLag) || missingTime > step+frameInterval {
+				t.Errorf("step %s, changesNode %t: %s are missing and the gaps are %v, expected %v", step, changesNode, missingTime, track.Gaps, expected)
+			}
+		}
+	}
+}
+
+func TestRepeatedAudioPacketIsStoredOnce(t *testing.T) {
+	f := startFixture(t, speaker)
+	f.runFor(time.Second, f.sendSpeech)
+	f.addInput(newAudio(1, f.now-frameInterval))
+	f.runFor(time.Second, f.sendSpeech)
+	track := f.finishRecording().Tracks[0]
+	if checkGaps(t, track.Gaps); f.checkTimes(track, 0) != 100 {
+		t.Errorf("the file has %d packets, expected 100", f.checkTimes(track, 0))
+	}
+}
+
+func TestShortSoundIsStoredUnlessItsEncoderMarksAPause(t *testing.T) {
+	// These are the first bytes of Opus packets of 20 ms.
+	voice, inactive, celt, dtx := []byte{0x78, 0x80}, []byte{0x78, 0}, []byte{0xf8, 0}, []byte{0xf8}
+	for name, test := range map[string]struct {
+		headers       [][]byte
+		expectedCount int
+	}{
+		"voice":               {[][]byte{voice}, 1},
+		"voice and its decay": {[][]byte{voice, inactive}, 2},
+		"CELT":                {[][]byte{celt, celt}, 2},
+		"SILK noise":          {[][]byte{inactive, inactive}, 0},
+		"CELT noise":          {[][]byte{celt, dtx}, 0},
+	} {
+		f := startFixture(t, speaker)
+		f.runFor(time.Second, f.sendSpeech)
+		f.runFor(time.Second, nil)
+		for _, header := range test.headers {
+			f.runFor(frameInterval, func() {
+				audio := newAudio(1, f.now)
+				if audio.Data = append(slices.Clone(header), audio.Data[1:]...); len(header) == 1 {
+					audio.Data = header
+				}
+				f.addInput(audio)
+			})
+		}
+		f.runFor(time.Second, nil)
+		f.addReports(newReport(activity.Microphone, newPeriod(2*time.Second, f.now)))
+		if count := f.checkTimes(f.finishRecording().Tracks[0], 0) - 50; count != test.expectedCount {
+			t.Errorf("%s: the file has %d packets of the sound, expected %d", name, count, test.expectedCount)
+		}
+	}
+}
+
+func TestScreenAudioIsAccountedForFromTheStartOfItsShare(t *testing.T) {
+	f := startFixture(t, protocol.Member{ID: 1, Identity: "ada", Publishing: protocol.Publishing{Screen: true}})
+	f.runFor(200*time.Millisecond, nil)
+	f.runFor(time.Second, func() {
+		audio := newAudio(1, f.now)
+		audio.IsScreen = true
+		f.addInput(audio)
+	})
+	if track, expected := f.finishRecording().Tracks[1], []Period{{1000, 1200}}; !slices.Equal(track.Unproven, expected) {
+		t.Errorf("the unproven periods of the %s are %v, expected %v", track.Source, track.Unproven, expected)
+	}
+}
