@@ -199,6 +199,13 @@ func (g *Group) MarkChanged(id protocol.MemberID, isUrgent bool) {
 	}
 }
 
+// MarkSampled adds the call record of the member with id to the next message for the first standby.
+func (g *Group) MarkSampled(id protocol.MemberID) {
+	if len(g.standbys) > 0 {
+		g.standbys[0].sampledIDs.Put(id, id)
+	}
+}
+
 // AddEndedCall copies call to the standbys, with the removal of its member.
 func (g *Group) AddEndedCall(call *calls.Call) {
 	for _, link := range g.standbys {

@@ -46,6 +46,8 @@ type Link struct {
 	ackedVersion                              uint64
 	sequence, ackedSequence, snapshotSequence uint64
 	changedIDs                                sorted.Map[protocol.MemberID, protocol.MemberID]
+	// sampledIDs are the members whose call records have changed since they were sent.
+	sampledIDs sorted.Map[protocol.MemberID, protocol.MemberID]
 	// endedCalls go with the next changes.
 	endedCalls []*calls.Call
 	// changeDueTime is when changedIDs must be sent to a standby of the second rank.

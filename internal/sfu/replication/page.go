@@ -13,6 +13,7 @@ const (
 	recordBytes   = 80
 	sessionBytes  = 700
 	callBytes     = 400
+	sampleBytes   = 160
 )
 
 func estimateRecord(record *roster.Record) int {
@@ -98,6 +99,7 @@ func (l *Link) takeChanges(message *wire.Replication, freeBytes *int) (isCurrent
 			break
 		}
 		count++
+		l.sampledIDs.Delete(id)
 		if member := l.group.source.GetMember(id); member != nil {
 			message.Members = append(message.Members, *member)
 			*freeBytes -= estimateMember(member)
@@ -112,8 +114,19 @@ func (l *Link) takeChanges(message *wire.Replication, freeBytes *int) (isCurrent
 	isCurrent = l.changedIDs.GetCount() == 0 && len(l.endedCalls) == 0
 	if l.changeDueTime = 0; isCurrent {
 		l.changeDueTime = l.group.loop.Now().Add(secondStandbyInterval)
+		l.takeCallUpdates(message, freeBytes)
 	}
 	return isCurrent
+}
+
+// takeCallUpdates adds the sampled records that fit. No transfer waits for the others, which follow with their members' states.
+func (l *Link) takeCallUpdates(message *wire.Replication, freeBytes *int) {
+	for _, id := range l.sampledIDs.TakeFirst(l.sampledIDs.GetCount()) {
+		if member := l.group.source.GetMember(id); member != nil && *freeBytes > 0 {
+			message.CallUpdates = append(message.CallUpdates, wire.CallUpdate{MemberID: id, Record: member.Call})
+			*freeBytes -= sampleBytes
+		}
+	}
 }
 
 // JoinRosterPages returns message with the whole delta in Roster, if it has the last page of one and CanApply holds.

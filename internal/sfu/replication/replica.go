@@ -114,6 +114,11 @@ func (r *Replica) Apply(message *wire.Replication, now eventloop.Time) {
 		r.markListed(state.Record.ID)
 		r.putMember(state, now.Sub(eventloop.Time(message.SendTime)))
 	}
+	for _, update := range message.CallUpdates {
+		if state := r.members.Get(update.MemberID); state != nil {
+			state.Call = update.Record
+		}
+	}
 	if !message.IsPartial {
 		r.removeUnlisted(ownerVersion)
 	}

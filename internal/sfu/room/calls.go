@@ -33,6 +33,7 @@ func (m *Member) AddSample(sample *quality.Sample, isSilent bool) {
 		sender := m.room.members.Get(id)
 		return sender != nil && sender.state.Record.Publishing.Camera
 	})
+	m.room.holders.MarkSampled(m.state.Record.ID)
 	previousID := record.Sample.Sender.MemberID
 	if m.recorder.AddSample(m.room.loop.Now(), sample, isSilent); record.Sample.Sender.MemberID == previousID {
 		return

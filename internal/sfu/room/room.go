@@ -76,6 +76,7 @@ type Admission struct {
 // Holders are the other nodes that have the room's state. replication.Group documents the methods.
 type Holders interface {
 	MarkChanged(id protocol.MemberID, isUrgent bool)
+	MarkSampled(id protocol.MemberID)
 	SendChanges()
 	CheckStandbys()
 	IsAppointing() bool

@@ -42,6 +42,7 @@ func (absentMedia) IsSettled(uint64) bool                      { return false }
 func (absentMedia) IsOfLaterOwner(uint64) bool                 { return false }
 func (absentMedia) QueryStats(func(wire.MemberStats))          {}
 
+func (absentHolders) MarkSampled(protocol.MemberID)       {}
 func (absentHolders) MarkChanged(protocol.MemberID, bool) {}
 func (absentHolders) SendChanges()                        {}
 func (absentHolders) CheckStandbys()                      {}

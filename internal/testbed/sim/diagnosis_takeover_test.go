@@ -3,12 +3,9 @@ package sim
 import (
 	"fmt"
 	"testing"
-
-	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 )
 
 func TestRecordCoversTheTimeBeforeATakeover(t *testing.T) {
-	expectedfailure.Mark(t, "a standby's copy of the record is up to 8 s old")
 	// The loss depends on the age of the latest replica.
 	for _, faultSeconds := range []int{15, 17} {
 		subject, others := diagnoseRoom(t, goodLink, "{sfu_nodes: 3}", fmt.Sprintf(`[{at: %ds, action: kill, target: "sfu:busiest"}]`, faultSeconds), nil)
