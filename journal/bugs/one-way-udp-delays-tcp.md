@@ -23,8 +23,7 @@ The rows without a count are single runs. With only the first two fixes, 1 of 7 
 
 **Cost.** A member without a microphone restarts ICE after 3 s of an outage of its uplink, instead of 5.7 s.
 
-**Open.** The request still leaves 1.5 s after the uplink fails. The node needs 0.7 s to tell that from a silent microphone, and a watermark never falls.
+**[Fixed later](unheard-client-rejoins-late.md).** The request still left 1.5 s after the uplink fails. The node needs 0.7 s to tell that from a silent microphone, and a watermark never falls.
 Holding it at the client's latest packet throughout was judged on paper: one lost comfort noise packet would then cause a rejoin.
 
 **Tests.** `TestSessionIsReplacedIfItsRestartReachesOnlyTheStandbys`, `TestCameraWithoutMicrophoneRejoinsWhenItsUplinkIsBlocked` and `TestOwnerSelectsTCPIfUDPOnlyDeliversRequests`.
-`TestMemberWhoseOutgoingDatagramsAreDroppedRejoinsWithinOneSecond` is the expected failure.

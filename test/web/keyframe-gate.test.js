@@ -34,9 +34,10 @@ async function startWorker(copiesFrames = false) {
     /**
      * @param {number} timestamp
      * @param {number} [memberId] Only a keyframe has one.
+     * @param {number} [secondCsrc]
      */
-    receiveFrame(timestamp, memberId) {
-      const getMetadata = () => ({ synchronizationSource: 1, contributingSources: [memberId] });
+    receiveFrame(timestamp, memberId, secondCsrc) {
+      const getMetadata = () => ({ synchronizationSource: 1, contributingSources: [memberId, secondCsrc] });
       input.enqueue({ type: memberId ? 'key' : 'delta', timestamp, getMetadata });
       return runPendingTasks();
     },
@@ -73,4 +74,13 @@ test('a fallback slot copies exactly the frames that it passes', async () => {
   await worker.receiveFrame(50, 7);
   await worker.receiveFrame(200);
   assert.deepEqual(worker.copiedTimestamps, [100, 200]);
+});
+
+test("a keyframe of the member's other source waits for the page", async () => {
+  const worker = await startWorker();
+  await worker.receiveFrame(100, 7);
+  await worker.releaseSlot();
+  await worker.receiveFrame(200, 7);
+  await worker.receiveFrame(300, 7, 0xffffffff);
+  assert.deepEqual(worker.passedTimestamps, [100, 200]);
 });

@@ -58,3 +58,16 @@ for (const { name, tiles, slotCount, expected } of [
     assert.deepEqual(getState(), [0, undefined], 'expected the listed slot after a subscription without the screen');
   });
 }
+
+test("a screen's tile awaits marked keyframes only from a node that marks them", (context) => {
+  Reflect.set(globalThis, 'MediaStream', class {});
+  const members = new RemoteMembers(() => true, new Emitter());
+  context.after(() => members.close());
+  members.putMember({ id: 2, identity: 'ada', publishing: { camera: true, microphone: false, screen: true } });
+  const tracks = members.participants.get(2)?.videoTracks;
+  const tiles = [CAMERA, SCREEN].map((tile, slot) => ({ ...tile, slot }));
+  for (const marksScreens of [true, false]) {
+    members.handleSlots(tiles, marksScreens);
+    assert.deepEqual([tracks?.get('camera')?.isMarked, tracks?.get('screen')?.isMarked], [false, marksScreens]);
+  }
+});

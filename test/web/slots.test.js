@@ -34,6 +34,7 @@ const { SlotRouter } = await import('../../web/sdk/slots.js');
 function createTile() {
   const tile = /** @type {any} */ ({
     memberId: MEMBER_ID,
+    isMarked: false,
     isPlaying: false,
     attachedElements: new Set(),
     setMediaStreamTrack: (/** @type {unknown} */ track) => (tile.isPlaying = Boolean(track)),
@@ -76,10 +77,15 @@ async function startRouter(context, hasTransforms) {
     sources,
     /** @param {any} [tile] */
     assignSlot: (tile) => router.setAssignments(new Map(tile ? [[tile, 0]] : [])),
-    /** @param {number} rtpTimestamp */
-    async outputKeyframe(rtpTimestamp, memberId = MEMBER_ID) {
-      const isMemberChange = rtpTimestamp === 0 || memberId !== MEMBER_ID;
-      await pagePort.onmessage({ data: { memberId, ssrc: SSRC, rtpTimestamp, isMemberChange } });
+    /**
+     * @param {number} rtpTimestamp
+     * @param {string} [source] The keyframe's.
+     */
+    async outputKeyframe(rtpTimestamp, memberId = MEMBER_ID, source = undefined) {
+      const isMemberChange = rtpTimestamp === 0 || memberId !== MEMBER_ID || source === 'screen';
+      await pagePort.onmessage({
+        data: { memberId, isMarked: source === 'screen', ssrc: SSRC, rtpTimestamp, isMemberChange },
+      });
       sources[0] = { source: SSRC, rtpTimestamp };
     },
     /** @param {number} durationMs */
@@ -246,23 +252,22 @@ test(
   },
 );
 
-test(
-  "a screen's tile does not play the frames of its member's camera that follow the Slots message",
-  { todo: 'a keyframe names its member, but not its source' },
-  async (context) => {
-    const { assignSlot, outputKeyframe, advanceTime, sources } = await startRouter(context, true);
-    assignSlot(Object.assign(createTile(), { source: 'camera' }));
-    await outputKeyframe(0);
-    await advanceTime(5000);
-    const screen = Object.assign(createTile(), { source: 'screen' });
-    assignSlot(screen);
-    for (const rtpTimestamp of [450_000, 459_000, 468_000]) {
-      sources[0] = { source: SSRC, rtpTimestamp };
-      await advanceTime(100);
-    }
-    assert.equal(screen.isPlaying, false);
-  },
-);
+test("a screen's tile does not play the frames of its member's camera that follow the Slots message", async (context) => {
+  const { assignSlot, outputKeyframe, advanceTime, sources } = await startRouter(context, true);
+  assignSlot(Object.assign(createTile(), { source: 'camera' }));
+  await outputKeyframe(0, MEMBER_ID, 'camera');
+  await advanceTime(5000);
+  const screen = Object.assign(createTile(), { source: 'screen', isMarked: true });
+  assignSlot(screen);
+  for (const rtpTimestamp of [450_000, 459_000, 468_000]) {
+    sources[0] = { source: SSRC, rtpTimestamp };
+    await advanceTime(100);
+  }
+  assert.equal(screen.isPlaying, false);
+  await outputKeyframe(477_000, MEMBER_ID, 'screen');
+  await advanceTime(200);
+  assert.equal(screen.isPlaying, true);
+});
 
 test('a keyframe is reported if its tile is paused, or is listed in another slot', async (context) => {
   const { router, assignSlot, outputKeyframe } = await startRouter(context, true);
@@ -278,4 +283,15 @@ test('a keyframe is reported if its tile is paused, or is listed in another slot
   tile.pauseReason = undefined;
   await outputKeyframe(18_000, MEMBER_ID + 1);
   assert.equal(unlistedCount, 2);
+});
+
+test("a camera's tile does not play the frames of its member's screen that precede the Slots message", async (context) => {
+  const { assignSlot, outputKeyframe, advanceTime } = await startRouter(context, true);
+  const camera = Object.assign(createTile(), { source: 'camera' });
+  assignSlot(camera);
+  await outputKeyframe(0, MEMBER_ID, 'camera');
+  assert.equal(camera.isPlaying, true);
+  await outputKeyframe(9000, MEMBER_ID, 'screen');
+  await advanceTime(1000);
+  assert.equal(camera.isPlaying, false);
 });

@@ -5,7 +5,7 @@ const HEADER_SIZE = 9;
 /**
  * The payload of one RTP packet on the beacon's m-line; docs/protocol.md has the format.
  * @typedef {{sendMs: number, audioAgeMs: number, videoAgeMs: number, hasSpeech: boolean, countsKeyframes: boolean,
- *   tiles: number[][]}} Beacon
+ *   isClientUnheard?: boolean, tiles: number[][]}} Beacon
  */
 
 /**
@@ -25,6 +25,7 @@ export function parseBeacon(payload) {
     videoAgeMs: view.getUint16(6),
     hasSpeech: (flags & 1) !== 0,
     countsKeyframes: (flags & 2) !== 0,
+    isClientUnheard: (flags & 4) !== 0,
     tiles,
   };
 }

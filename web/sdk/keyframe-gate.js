@@ -3,8 +3,8 @@ import { gateKeyframes } from './keyframe-transform.js';
 import { createWithTrustedUrl, startWorker, waitForWorker } from './worker.js';
 
 /**
- * A keyframe that has entered a slot's transform. The slot is blocked at one that changes its member.
- * @typedef {{memberId: number, ssrc: number, rtpTimestamp: number, isMemberChange: boolean}} SlotKeyframe
+ * A keyframe that has entered a slot's transform. The slot is blocked at one that changes its member or source.
+ * @typedef {{memberId: number, isMarked?: boolean, ssrc: number, rtpTimestamp: number, isMemberChange: boolean}} SlotKeyframe
  */
 
 /** The trial call fails the worker's start if a build tool has made the function depend on the rest of its bundle. */

@@ -1,5 +1,5 @@
 /**
- * Pipes one slot's encoded frames, reports each keyframe to `port`, and holds one that changes the member until `port` answers.
+ * Pipes one slot's encoded frames, reports each keyframe to `port`, and holds one that changes the member or source until `port` answers.
  * The text of this function is also a worker's source, so it must refer to nothing else in the SDK. Nor may it name
  * a function other than a method: a bundler that keeps names would add a call of its own helper.
  *
@@ -12,7 +12,7 @@
  * @param {{readable: ReadableStream, writable: WritableStream, options: {port: MessagePort, copiesFrames?: boolean}}} transformer
  */
 export function gateKeyframes({ readable, writable, options: { port, copiesFrames } }) {
-  /** @type {{memberId: number, ssrc: number, rtpTimestamp: number} | undefined} */
+  /** @type {{memberId: number, isMarked: boolean, ssrc: number, rtpTimestamp: number} | undefined} */
   let latest;
   const { passFrame } = {
     /** @type {(frame: any, output: TransformStreamDefaultController) => void} */
@@ -33,12 +33,13 @@ export function gateKeyframes({ readable, writable, options: { port, copiesFrame
         const { contributingSources, synchronizationSource: ssrc, rtpTimestamp = frame.timestamp } = metadata;
         const memberId = contributingSources?.[0];
         if (!memberId) return passFrame(frame, output);
-        const isMemberChange = memberId !== latest?.memberId;
+        const isMarked = contributingSources[1] === 0xffffffff; // The mark of a screen.
+        const isMemberChange = memberId !== latest?.memberId || isMarked !== latest?.isMarked;
         if (latest && ssrc === latest.ssrc && (latest.rtpTimestamp - rtpTimestamp - 1) >>> 0 < 900000) {
           return isMemberChange ? undefined : passFrame(frame, output);
         }
-        latest = { memberId, ssrc, rtpTimestamp };
-        port.postMessage({ memberId, ssrc, rtpTimestamp, isMemberChange });
+        latest = { memberId, isMarked, ssrc, rtpTimestamp };
+        port.postMessage({ memberId, isMarked, ssrc, rtpTimestamp, isMemberChange });
         if (!isMemberChange) return passFrame(frame, output);
         return new Promise((resolve) => (port.onmessage = resolve)).then(() => passFrame(frame, output));
       },

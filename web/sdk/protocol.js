@@ -132,7 +132,8 @@ export const BEACON_STREAM_ID = 'beacon';
  * @property {{epoch: number}} [takeover]
  * @property {{epoch: number}} [revoke]
  * @property {Rejoin} [rejoin]
- * @property {{tiles: TileState[] | null, downlinkBitrate: number, demandMet?: boolean, audioDelaysMs?: number[]}} [slots]
+ * @property {{tiles: TileState[] | null, downlinkBitrate: number, demandMet?: boolean, marksScreens?: boolean,
+ *   audioDelaysMs?: number[]}} [slots]
  * @property {Speakers} [speakers]
  * @property {Encodings} [encodings]
  * @property {Data} [data]

@@ -26,6 +26,7 @@ export class RemoteMembers {
    * @type {TileState[]}
    */
   #tiles = [];
+  #marksScreens = false;
 
   /**
    * @param {SendMessage} send
@@ -119,8 +120,9 @@ export class RemoteMembers {
   }
 
   /** @param {TileState[]} tiles */
-  handleSlots(tiles) {
+  handleSlots(tiles, marksScreens = this.#marksScreens) {
     this.#tiles = tiles;
+    this.#marksScreens = marksScreens;
     /** @type {Map<RemoteVideoTrack, number>} */
     const slotIndexes = new Map();
     /** @type {Map<RemoteVideoTrack, number>} */
@@ -128,6 +130,7 @@ export class RemoteMembers {
     for (const { memberId, source, slot, fallbackSlot, paused } of tiles.map((tile) => this.#applySubscription(tile))) {
       const track = this.participants.get(memberId)?.videoTracks.get(source);
       if (!track) continue;
+      track.isMarked = marksScreens && source === 'screen';
       slotIndexes.set(track, slot);
       if (fallbackSlot) fallbackSlotIndexes.set(track, fallbackSlot);
       if (track.pauseReason === paused) continue;
@@ -152,7 +155,7 @@ export class RemoteMembers {
 
   /**
    * Returns `state` without its slot if the latest subscription can pass that slot to the member's other source.
-   * A keyframe names only its member, so the tile would show that source until the next Slots message.
+   * The tile would otherwise freeze until the next Slots message, or show that source if the node marks no screens.
    * @param {TileState} state
    * @returns {TileState}
    */

@@ -460,7 +460,7 @@ export class Room extends RoomCommands {
       this.#link.downlinkBitrate = slots.demandMet ? 0 : slots.downlinkBitrate;
       this.#link.hasPausedVideo = tiles.some(({ paused }) => paused === 'downlink');
       this.#audio.setDelays(slots.audioDelaysMs ?? []);
-      this.#members.handleSlots(tiles);
+      this.#members.handleSlots(tiles, Boolean(slots.marksScreens));
     }
     if (speakers) {
       this.#speakers = { activeIds: speakers.active ?? [], dominantId: speakers.dominant };

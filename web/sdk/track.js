@@ -272,6 +272,11 @@ export class RemoteVideoTrack extends Track {
    * @internal
    */
   keyframeTime = -Infinity;
+  /**
+   * Whether its keyframes have the mark of a screen, which a node of an earlier release omits.
+   * @internal
+   */
+  isMarked = false;
   /** @type {ElementObserver | undefined} */
   #observer;
 

@@ -79,14 +79,30 @@ function hasReachedTimestamp(frame, rtpTimestamp) {
  * @typedef {{timeline: Timeline, rtpTimestamp: number, time: number}} FramePosition
  */
 
+/**
+ * `isMarked` means a screen. The worker's file of an earlier release omits it.
+ * @typedef {{memberId: number, isMarked?: boolean}} Sender
+ */
+
+/**
+ * @param {Sender | undefined} sender
+ * @param {RemoteVideoTrack} tile
+ */
+function isSenderOfTile(sender, tile) {
+  return sender?.memberId === tile.memberId && (sender.isMarked ?? tile.isMarked) === tile.isMarked;
+}
+
 /** One video receiver, which carries different members at different times. */
 export class VideoSlot {
   /** Without the gate, the SDK learns of a change of member only after the track has output it. Such a slot never plays. */
   isGated;
   /** That of the SlotRouter. */
   handleUnlistedKeyframe = () => {};
-  /** The only member whose frames the track can output, or 0 during a change of member. */
-  #memberId = 0;
+  /**
+   * The only sender whose frames the track can output, or undefined during a change.
+   * @type {Sender | undefined}
+   */
+  #sender;
   #receiver;
   #handleChange;
   #hasGatedKeyframe = false;
@@ -98,7 +114,7 @@ export class VideoSlot {
   /**
    * The member whose keyframes have passed the gate, until the track has output a frame of that member.
    * `startTimestamps` holds the RTP timestamp of its first keyframe on each SSRC.
-   * @type {{memberId: number, startTimestamps: Map<number, number>, isDecoded: boolean} | undefined}
+   * @type {{sender: Sender, startTimestamps: Map<number, number>, isDecoded: boolean} | undefined}
    */
   #change;
   /**
@@ -181,7 +197,7 @@ export class VideoSlot {
         void this.#completeChange(change);
     }
     if (this.#staleFrame && !this.#staleFrame.isReplaced) void this.#pollStaleFrame(this.#staleFrame);
-    return !this.#staleFrame && tile === this.#tile && this.#memberId === tile.memberId;
+    return !this.#staleFrame && tile === this.#tile && isSenderOfTile(this.#sender, tile);
   }
 
   /**
@@ -283,7 +299,7 @@ export class VideoSlot {
     const { memberId, ssrc, rtpTimestamp, isMemberChange } = keyframe;
     this.#keyframeTime = performance.now();
     this.#latestKeyframe = { memberId, time: this.#keyframeTime };
-    if (this.#tile?.memberId !== memberId || this.#tile.pauseReason) this.handleUnlistedKeyframe();
+    if (!this.#tile || !isSenderOfTile(keyframe, this.#tile) || this.#tile.pauseReason) this.handleUnlistedKeyframe();
     if (ssrc !== this.#timeline?.ssrc) {
       const id = getTimelineId(ssrc);
       this.#timeline = { id, ssrc, startTimestamp: rtpTimestamp, startTime: this.#keyframeTime, hasOutput: false };
@@ -295,27 +311,27 @@ export class VideoSlot {
     if (!this.#hasGatedKeyframe) {
       // The track has no earlier frame, so its tile can connect before the decoder outputs this one.
       this.#hasGatedKeyframe = true;
-      this.#memberId = memberId;
+      this.#sender = keyframe;
       this.#handleChange();
       // Chromium gives an element no frame from before its load, and a still screen may send no other for seconds.
       await Promise.all([...(this.#tile?.attachedElements ?? [])].map(waitForLoadStart));
       return;
     }
-    if (isMemberChange) this.#change = { memberId, startTimestamps: new Map(), isDecoded: false };
+    if (isMemberChange) this.#change = { sender: keyframe, startTimestamps: new Map(), isDecoded: false };
     if (!this.#change?.startTimestamps.has(ssrc)) this.#change?.startTimestamps.set(ssrc, rtpTimestamp);
     if (!isMemberChange) return;
-    const wasPlayable = this.#memberId !== 0;
-    this.#memberId = 0;
+    const wasPlayable = this.#sender !== undefined;
+    this.#sender = undefined;
     this.#handleChange();
     if (HAS_MEDIA_GRAPH && wasPlayable) await waitForMediaGraph(this.track);
   }
 
-  /** @param {{memberId: number, isDecoded: boolean}} change */
+  /** @param {{sender: Sender, isDecoded: boolean}} change */
   async #completeChange(change) {
     change.isDecoded = true;
     if (HAS_MEDIA_GRAPH) await this.waitForLatestFrame();
     if (this.#change !== change) return;
     this.#change = undefined;
-    this.#memberId = change.memberId;
+    this.#sender = change.sender;
   }
 }

@@ -151,7 +151,7 @@ export class Watchdog {
    * @param {Beacon} beacon
    * @param {Reception} reception
    */
-  handleBeacon(now, ssrc, { sendMs, audioAgeMs, videoAgeMs, hasSpeech, tiles }, reception) {
+  handleBeacon(now, ssrc, { sendMs, audioAgeMs, videoAgeMs, hasSpeech, isClientUnheard, tiles }, reception) {
     const last = this.#lastBeacon;
     const elapsedMs = (sendMs - last.sendMs) | 0; // The node's clock wraps at 32 bits.
     // A beacon behind an offer was sent after that offer's request, even if the node's clock has been suspended.
@@ -180,6 +180,10 @@ export class Watchdog {
     const previousDeadline = this.deadline;
     this.#audioWatermark = Math.max(this.#audioWatermark, audio);
     this.#videoWatermark = Math.max(this.#videoWatermark, video);
+    if (isClientUnheard) {
+      this.#audioWatermark = Math.min(this.#audioWatermark, time - audioAgeMs);
+      this.#videoWatermark = Math.min(this.#videoWatermark, time - videoAgeMs);
+    }
     if (this.deadline - previousDeadline >= MIN_RISE_MS)
       this.#receptionLimitMs = Math.max(this.#receptionLimitMs, this.#getContactClock(now) + RECEPTION_TIMEOUT_MS);
   }

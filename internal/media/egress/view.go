@@ -294,6 +294,7 @@ func (v *view) reportStates() {
 	v.rating = transmit.ReportedRating{Rating: rating, MatchTime: now}
 	r.output.HandleSlots(protocol.Slots{
 		Tiles: v.states, DownlinkBitrate: int64(r.downlink.Estimate), IsDemandMet: !r.downlink.IsLimited(), AudioDelaysMillis: v.audioDelays.ListMillis(),
+		MarksScreens: slices.ContainsFunc(v.tiles, func(t *tile) bool { return t.track.IsScreen() }),
 	})
 	r.output.HandleReplicaChange()
 }

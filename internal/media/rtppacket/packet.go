@@ -33,7 +33,9 @@ type Header struct {
 	SSRC      uint32
 	Timestamp uint32
 	// CSRC is the first contributing source, valid if HasCSRC.
-	CSRC        uint32
+	CSRC uint32
+	// SecondCSRC follows CSRC unless it is 0.
+	SecondCSRC  uint32
 	Sequence    uint16
 	PayloadType uint8
 	Marker      bool
@@ -106,8 +108,10 @@ func (p *Packet) ParseHeader(data []byte) error {
 	p.SSRC = binary.BigEndian.Uint32(data[8:])
 	if data[0]&0x0f != 0 {
 		p.HasCSRC, p.CSRC = true, binary.BigEndian.Uint32(data[FixedHeaderSize:])
-		if p.CSRC == 0 && data[0]&0x0f > 1 {
-			p.IsScreenAudio, p.CSRC = true, binary.BigEndian.Uint32(data[FixedHeaderSize+4:])
+		if data[0]&0x0f > 1 {
+			if p.SecondCSRC = binary.BigEndian.Uint32(data[FixedHeaderSize+4:]); p.CSRC == 0 {
+				p.IsScreenAudio, p.CSRC, p.SecondCSRC = true, p.SecondCSRC, 0
+			}
 		}
 	}
 	for id, value := layout.readExtension(); id != 0; id, value = layout.readExtension() {
@@ -126,7 +130,7 @@ func (h *Header) Append(buffer []byte) []byte {
 	if h.Extensions != 0 {
 		first |= extensionBit
 	}
-	if h.IsScreenAudio {
+	if h.IsScreenAudio || h.SecondCSRC != 0 {
 		first |= 2
 	} else if h.HasCSRC {
 		first |= 1
@@ -137,9 +141,12 @@ func (h *Header) Append(buffer []byte) []byte {
 	buffer = append(buffer, first, second, byte(h.Sequence>>8), byte(h.Sequence))
 	buffer = binary.BigEndian.AppendUint32(buffer, h.Timestamp)
 	buffer = binary.BigEndian.AppendUint32(buffer, h.SSRC)
-	if h.IsScreenAudio {
+	switch {
+	case h.IsScreenAudio:
 		buffer = binary.BigEndian.AppendUint64(buffer, uint64(h.CSRC))
-	} else if h.HasCSRC {
+	case h.SecondCSRC != 0:
+		buffer = binary.BigEndian.AppendUint64(buffer, uint64(h.CSRC)<<32|uint64(h.SecondCSRC))
+	case h.HasCSRC:
 		buffer = binary.BigEndian.AppendUint32(buffer, h.CSRC)
 	}
 	if h.Extensions != 0 {

@@ -117,6 +117,10 @@ func (l *Link) buildVideoHeader(now eventloop.Time, stream *VideoStream, record 
 	}
 	if f.IsKey {
 		header.HasCSRC, header.CSRC, header.IsScreen = true, uint32(f.MemberID), f.IsScreen
+		// The capture extension marks a screen too, and a packet has no room for both.
+		if f.IsScreen && !l.client.Config.Capabilities.HasCapture {
+			header.SecondCSRC = profile.ScreenCSRC
+		}
 	}
 	l.AddExtensions(now, header)
 	l.AddCaptureExtension(now, header, &stream.Timeline)

@@ -44,7 +44,8 @@ func (n *Negotiator) HandleRejoin(request *protocol.Rejoin) Action {
 		return ActionStart
 	}
 	// Each request raises the client's watermarks, so a client that receives beacons never asks for a new session.
-	if s.isOffline && s.isPathAlive && !s.hasOnlyUplink() &&
+	// The media of a path that has just returned may follow the request.
+	if s.isOffline && s.isPathAlive && !s.hasOnlyUplink() && now.Sub(s.pathChangeTime) >= s.getPathTestDuration() &&
 		now.Sub(max(s.firstRequestTime, s.unreachableTime)) >= restartTimeout {
 		return ActionReplace
 	}
@@ -56,7 +57,7 @@ func (n *Negotiator) HandleRejoin(request *protocol.Rejoin) Action {
 		s.repeatEndTime = now.Add(repeatPeriod)
 		n.UpdateWorker()
 		if !s.pathTestTimer.IsSet() {
-			s.pathTestTimer.SetAfter(min(s.state.Replica.Media.RTT, maxPathTestRTT) + pathTestMargin)
+			s.pathTestTimer.SetAfter(s.getPathTestDuration())
 		}
 	}
 	switch {
@@ -68,6 +69,14 @@ func (n *Negotiator) HandleRejoin(request *protocol.Rejoin) Action {
 		s.member.SendMessage(protocol.ServerMessage{Offer: s.pendingOffer})
 	}
 	return ActionCheckCause
+}
+
+// getPathTestDuration returns how long a working path may take to show the client's media.
+func (s *Session) getPathTestDuration() time.Duration {
+	if s.state.Replica == nil {
+		return pathTestMargin
+	}
+	return min(s.state.Replica.Media.RTT, maxPathTestRTT) + pathTestMargin
 }
 
 // finishPathTest restarts ICE unless the path works in both directions. The request has shown that the client's link is up.

@@ -51,7 +51,9 @@ type Session struct {
 	isQueued bool
 	// isNominated means that the client has ever acknowledged this node's nomination.
 	isNominated, isPathAlive bool
-	// nominationDelay is how long after startTime that was.
+	// pathChangeTime is that of the latest HandlePathChange.
+	pathChangeTime eventloop.Time
+	// nominationDelay is how long after startTime the first nomination was acknowledged.
 	nominationDelay time.Duration
 	// hasInput means that its media has reached this node, which may be well after that.
 	hasInput bool
@@ -181,6 +183,7 @@ func (s *Session) handleMoveTimeout() {
 func (s *Session) HandlePathChange(event mediaplane.PathChanged) {
 	s.isPathAlive = event.State == mediaplane.PathChecked || event.State == mediaplane.PathNominated
 	s.clientAddress, s.checkedGeneration = event.ClientAddress, event.Generation
+	s.pathChangeTime = s.config.Loop.Now()
 	switch event.State {
 	case mediaplane.PathFailed:
 		return

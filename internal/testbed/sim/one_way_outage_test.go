@@ -102,7 +102,7 @@ func TestSessionIsReplacedIfItsRestartReachesOnlyTheStandbys(t *testing.T) {
 }
 
 func TestMemberWhoseOutgoingDatagramsAreDroppedRejoinsWithinOneSecond(t *testing.T) {
-	expectedfailure.Mark(t, "the node takes 0.7 s to notice the silence, and only then holds the member's watermark")
+	t.Parallel()
 	subjects := runWithUplinkFault(t, `{duration: 6s, `+smallCall+`}`, uplinkFaultTime,
 		func(memberIndex int, _ netip.AddrPort, _ []byte) bool { return memberIndex == 0 })
 	if len(subjects[0].Record.Rejoins) == 0 {
