@@ -31,6 +31,20 @@ My first experiment gave the survivor 12,000 clients and about a third of a core
 | Connections to nodes that ended | 420; 599; 0 | 0; 0; 0 |
 | Final rosters with a violation | 1,528; 0; 0 | 0; 0; 0 |
 
-It now recovers, but slowly, and in one run later than before. Its count of connections still falls at times, so some clients that it has taken give up; that is not traced. The next run at full size must show whether this suffices.
+It now recovers, but slowly, and in one run later than before. Its count of connections still fell at times.
 
-**Tests.** `internal/transport/tcp/paced_listener_test.go`. The collapse itself needs processes and a starved core, so it is a benchmark: `bench/resume/run.sh`.
+**Second cause.** A message waits twice: for the loop, and then for a writer. On a starved core the writers compete with a goroutine for each new connection. The loop was at most 0.3 s behind while the writers were 4 s behind, so the listener kept yielding connections, and clients missed their heartbeats.
+A round of the listener now passes through the writers' queue too. A failure of `accept`, as without files, now also counts as saturation.
+
+`NODES=12 SPINNERS=6 bench/resume/run.sh MEMBERS` leaves the survivor 0.15 cores, of which the heartbeats of 6,000 clients take nearly all. One run each on a busy machine, with counters patched in:
+
+| Members | | Time until it has every member | Connections that it had served and lost | Longest wait for a writer |
+|---|---|---|---|---|
+| 4,389 | Before | 10 s | 389 | 2.2 s |
+| | After | 17 s | 0 | 0.8 s |
+| 6,094 | Before | Not within 36 s | Over 6,000 | 4.0 s |
+| | After | 25 s | 2 | 0.9 s, and once 1.9 s at full load |
+
+**Cost.** A mild overload ends later. Most members are served as fast as the CPU allows, but the last wait in their backoff: one that is refused tries the dead gateways first, for up to 2 s each. The next run at full size must show whether this suffices.
+
+**Tests.** `internal/transport/tcp/paced_listener_test.go` and `TestBacklogIncludesTheWritesThatWait`. The collapse itself needs processes and a starved core, so it is a benchmark: `bench/resume/run.sh`.

@@ -65,16 +65,17 @@ func Run(ctx context.Context, process *role.Process) error {
 		writer.WriteHeader(http.StatusTemporaryRedirect)
 	})
 	routes.Handle(admin.APIPath, admin.NewHandler(ctx, core, peer.Runner, process.Keyring, process.Logger))
-	routes.Handle("GET "+protocol.SignallingPath, &signallingHandler{
+	signalling := &signallingHandler{
 		ctx:  ctx,
 		post: peer.Runner.Post,
 		accept: func(socket gateway.Socket, openTime eventloop.Time) connection {
 			return core.AcceptAt(socket, openTime)
 		},
-	})
+	}
+	routes.Handle("GET "+protocol.SignallingPath, signalling)
 	routes.Handle("POST "+protocol.SignallingPath, leaveHandler{post: peer.Runner.Post, handleLeave: core.HandleLeaveRequest})
 	monitoring.AddProbes(routes, getStatus)
-	pacing := &tcp.Pacing{MaxOpenCount: maxOpenCount, Post: peer.Runner.Post, HandleRefusal: func() { hasRefused.Store(true) }}
+	pacing := &tcp.Pacing{MaxOpenCount: maxOpenCount, Post: signalling.runAfterBacklog, HandleRefusal: func() { hasRefused.Store(true) }}
 	public, err := process.ServeHTTP("gateway.listen", settings.Listen, process.PublicTLS, pacing, routes)
 	if err != nil {
 		return err

@@ -47,6 +47,12 @@ type signallingHandler struct {
 	frames  frameCache
 }
 
+// runAfterBacklog calls callback once the loop has done its present work, and the resulting messages have been written.
+// A gateway that lacks CPU falls behind in its writes long before its loop does.
+func (h *signallingHandler) runAfterBacklog(callback func()) {
+	h.post(func() { h.writers.runAfterWrites(callback) })
+}
+
 func (h *signallingHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	openTime := eventloop.ReadClock()
 	stream := &frameStream{}

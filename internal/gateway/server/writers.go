@@ -16,11 +16,21 @@ var compressionSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)-1))
 // writerPool writes the queues of sockets, whose writes never block, on as few goroutines as keep up.
 type writerPool struct {
 	mutex       sync.Mutex
-	sockets     []*socket
+	sockets     []writeJob
 	writerCount int
 }
 
-func (p *writerPool) addSocket(added *socket) {
+// writeJob is a socket, or a callback of runAfterWrites.
+type writeJob interface{ writeQueue(isPooled bool) }
+
+type callbackJob func()
+
+func (callback callbackJob) writeQueue(bool) { callback() }
+
+// runAfterWrites calls callback, which must not block, once each socket that waits now has had its turn.
+func (p *writerPool) runAfterWrites(callback func()) { p.addSocket(callbackJob(callback)) }
+
+func (p *writerPool) addSocket(added writeJob) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.sockets = append(p.sockets, added)
@@ -35,7 +45,7 @@ func (p *writerPool) addSocket(added *socket) {
 }
 
 // takeSocket returns the socket that has waited longest. If there is none, it ends the writer's turn.
-func (p *writerPool) takeSocket() *socket {
+func (p *writerPool) takeSocket() writeJob {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if len(p.sockets) == 0 {

@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"testing"
+	"testing/synctest"
 
 	"github.com/coder/websocket"
 )
@@ -32,4 +33,20 @@ func TestLargeMessageWaitsForACompressionSlotAndDelaysNoOtherSocket(t *testing.T
 	if reply := <-replies; !bytes.Equal(reply, large) {
 		t.Errorf("reply has %d bytes, expected %d", len(reply), len(large))
 	}
+}
+
+func TestBacklogIncludesTheWritesThatWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		handler := &signallingHandler{post: func(callback func()) { callback() }}
+		slowWrite, hasRun := make(chan struct{}), false
+		handler.writers.addSocket(callbackJob(func() { <-slowWrite }))
+		handler.runAfterBacklog(func() { hasRun = true })
+		if synctest.Wait(); hasRun {
+			t.Error("the callback ran before an earlier write had ended")
+		}
+		close(slowWrite)
+		if synctest.Wait(); !hasRun {
+			t.Error("the callback did not run after the write")
+		}
+	})
 }

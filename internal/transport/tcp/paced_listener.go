@@ -24,7 +24,8 @@ type Pacing struct {
 	MaxOpenCount int
 	// Post calls callback once the server has done the work that it has now. It must not block.
 	Post func(callback func())
-	// HandleRefusal follows the closing of each connection that has not been served. It must not block.
+	// HandleRefusal follows the closing of each connection that has not been served, and each failure to accept one.
+	// It must not block.
 	HandleRefusal func()
 }
 
@@ -67,6 +68,7 @@ func (l *pacedListener) acceptConnections() {
 			l.closeWaiting()
 			return
 		default:
+			l.pacing.HandleRefusal()
 			time.Sleep(acceptRetryInterval)
 		}
 	}

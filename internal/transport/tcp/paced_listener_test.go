@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -116,5 +117,24 @@ func TestCloseEndsTheWaitingConnectionsAndAccept(t *testing.T) {
 	checkClosedByServer(t, client)
 	if _, err := server.listener.Accept(); !errors.Is(err, net.ErrClosed) {
 		t.Errorf("Accept returned %v, expected net.ErrClosed", err)
+	}
+}
+
+// failingListener returns the elements of results from Accept.
+type failingListener struct {
+	net.Listener
+	results chan error
+}
+
+func (l failingListener) Accept() (net.Conn, error) { return nil, <-l.results }
+
+func TestFailureToAcceptIsReportedAsARefusal(t *testing.T) {
+	source := failingListener{results: make(chan error)}
+	var refusalCount atomic.Int32
+	PaceListener(source, Pacing{HandleRefusal: func() { refusalCount.Add(1) }})
+	source.results <- syscall.EMFILE
+	source.results <- net.ErrClosed
+	if actual := refusalCount.Load(); actual != 1 {
+		t.Errorf("%d refusals were reported, expected 1", actual)
 	}
 }
