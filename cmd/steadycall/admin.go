@@ -132,6 +132,9 @@ func newSendDataCommand() *cobra.Command {
 	topic := command.Flags().String("topic", "", "Topic of the message. The meeting page shows the topic chat.")
 	callOperation := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if *identity == "" && command.Flags().Changed("identity") {
+			return errors.New("--identity is empty; omit it to send to every member")
+		}
 		return callOperation(command, append(arguments, *identity, *topic))
 	}
 	return command

@@ -181,6 +181,8 @@ type adminCall struct {
 	request wire.AdminRequest
 	route   *route
 	isSent  bool
+	// copyCount is how often the route has taken the request.
+	copyCount uint32
 	// pending is nil until the request is known to be stored.
 	pending *wire.Enforcement
 	// deadline is when the timer is due at the latest.
@@ -199,9 +201,12 @@ func (g *Gateway) startCall(request wire.AdminRequest, done func(wire.AdminReply
 
 // handleReply finishes the call, unless reply says that the request is stored and not yet enforced.
 func (c *adminCall) handleReply(reply wire.AdminReply) {
-	if reply.Enforcement == nil || reply.Enforcement.IsEnforced {
+	switch {
+	case reply.Error != nil && reply.CopyIndex+1 < c.copyCount:
+		// A later copy can still take effect.
+	case reply.Enforcement == nil || reply.Enforcement.IsEnforced:
 		c.finish(reply)
-	} else {
+	default:
 		c.setPending(reply.Enforcement.Pending)
 	}
 }
@@ -222,7 +227,8 @@ func (c *adminCall) attach() {
 	if !c.isSent && c.gateway.loop.Now() < c.deadline {
 		c.isSent = true
 		request := c.request
-		request.Epoch = c.route.owner.Epoch
+		request.Epoch, request.CopyIndex = c.route.owner.Epoch, c.copyCount
+		c.copyCount++
 		c.route.link.send(&wire.Envelope{AdminRequest: &request})
 	}
 }

@@ -154,3 +154,7 @@ func TestOperatorRunsAMeetingFromTheCommandLine(t *testing.T) {
 	expectLeave(t, ada, protocol.LeaveRoomEnded)
 	expectRefusal(protocol.ErrorInvalidToken)
 }
+
+func TestSendDataRefusesAnEmptyIdentity(t *testing.T) {
+	expectCommandFailure(t, "--identity is empty", "admin", "send-data", "standup", "private", "--identity", "")
+}

@@ -24,6 +24,17 @@ func (w *Writer) SetUnreportedVersion(version uint64) { w.stagedHeader.Unreporte
 // GetLog returns the log in version order. The caller must not modify it.
 func (s *State) GetLog() []Change { return s.log }
 
+// HasRecentChanges reports whether the log has count changes within Retention. Older ones only await their webhooks.
+func (w *Writer) HasRecentChanges(count int) bool {
+	log := w.Staged.log
+	if len(log) < count {
+		return false
+	}
+	// A staged change has no LogTime yet.
+	logTime := log[len(log)-count].LogTime
+	return logTime == 0 || w.loop.Now().Add(w.logClockOffset).Sub(logTime) <= Retention
+}
+
 // GetMemberCountDelta returns the effect of c on the number of members.
 func (c *Change) GetMemberCountDelta() int {
 	switch c.Kind {

@@ -80,6 +80,9 @@ type AdminRequest struct {
 	DataIndex uint64
 	// HasIdempotencyKey means that an earlier copy can precede RosterVersion and DataIndex.
 	HasIdempotencyKey bool
+	// CopyIndex counts the gateway's earlier copies of this request. Only the latest one's refusal is an answer, and
+	// the owner stores that if there are others.
+	CopyIndex uint32
 	// MemberID and TokenAttempt are from the resume token of AdminLeave. The owner dates its LastCommands in the roster.
 	MemberID     protocol.MemberID
 	TokenAttempt uint32
@@ -105,9 +108,11 @@ func (r *AdminRequest) NewAbsenceError() *protocol.Error {
 
 // AdminReply answers the AdminRequest with the same ID.
 type AdminReply struct {
-	ID    uint64
-	Error *protocol.Error
-	Stats MemberStats
+	// ID and CopyIndex are those of the request.
+	ID        uint64
+	CopyIndex uint32
+	Error     *protocol.Error
+	Stats     MemberStats
 	// Section, if it is not 0, has the member of an AdminGetStats, and must be asked instead.
 	Section int
 	// Enforcement means that a mute, removal or end is stored. Unless it IsEnforced, further replies can follow.

@@ -9,7 +9,7 @@ import (
 
 func (n *Node) handleAdminRequest(address string, request *wire.AdminRequest) {
 	reply := func(result wire.AdminReply) {
-		result.ID = request.ID
+		result.ID, result.CopyIndex = request.ID, request.CopyIndex
 		n.send(address, &wire.Envelope{AdminReply: &result})
 	}
 	switch r := n.getRoom(request.Room, request.Epoch); {

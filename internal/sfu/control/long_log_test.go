@@ -1,12 +1,14 @@
 package control_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/sfu/outbox"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -98,5 +100,30 @@ func TestRoomWithLongLogTakesABurstOfHands(t *testing.T) {
 		if result := waitForResult(c, member, 1); result.Error != nil {
 			t.Errorf("the hand of %s has the error %v, expected none", member.Claims.Identity, result.Error)
 		}
+	}
+}
+
+func TestUndeliveredEventsDoNotPaceUpdates(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{})
+	c.GetWebhookFailure = func(outbox.Event) (bool, error) { return true, errors.New("the receiver is down") }
+	clients := c.StartRoom(room, 10)
+	for _, node := range c.Nodes {
+		node.Kill()
+	}
+	appendUpdates(t, c, 40_000)
+	for _, node := range c.Nodes {
+		node.Restart()
+	}
+	c.Loop.RunFor(roster.Retention + time.Minute)
+	version := clients[0].RosterVersion
+	for _, member := range clients {
+		member.Publish(protocol.Publishing{Camera: true})
+	}
+	if c.Loop.RunFor(100 * time.Millisecond); clients[0].RosterVersion-version != 10 {
+		t.Errorf("%d updates in 100 ms, expected 10", clients[0].RosterVersion-version)
+	}
+	if count := len(c.ReadRoster(room).Changes); count < 40_000 {
+		t.Errorf("the log has %d changes, expected the undelivered 40,000", count)
 	}
 }

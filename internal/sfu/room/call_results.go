@@ -37,7 +37,7 @@ type resultUsage struct {
 // classifyResult returns the class of the sender of request, and whether request can be repeated and has no stored outcome.
 func (r *Room) classifyResult(request *wire.AdminRequest) (class senderClass, needsResult bool) {
 	switch sender := r.writer.Staged.GetMember(request.Command.SenderID); {
-	case request.HasIdempotencyKey:
+	case request.HasIdempotencyKey, request.CopyIndex > 0 && request.Command.CallID != 0:
 		class = serverSender
 	case sender == nil || sender.RequestID != request.RequestID:
 		return 0, false

@@ -11,7 +11,7 @@ import (
 // A command has one outcome, although its client and its gateways can each send several copies:
 //   - An accepted command stages a change that names it. A repetition finds that, and only completes and awaits it.
 //   - A command that is refused, finds no member or has no change to stage stores a roster.CallResult, which answers
-//     its repetitions. A request of the server API does so only with an idempotency key.
+//     its repetitions. A request of the server API does so only with an idempotency key, or as a gateway's second copy.
 //   - ErrorUnavailable and ErrorRateLimited are no outcome and cause no write, so a copy from an earlier connection is not run.
 
 // identityBurstCommands exceeds a connection's burst, like identityBurstUnits.

@@ -94,7 +94,7 @@ func (r *Room) replyAfterCommit(result wire.AdminReply, reply func(wire.AdminRep
 
 // chargeOwnChange applies the pace of updates to a member's command for its own entry.
 func (r *Room) chargeOwnChange() *protocol.Error {
-	if len(r.writer.Staged.GetLog()) < maxUnpacedLogLength || r.ownChangeLimiter.ChargeUnits(r.loop.Now(), 1, ownChangeBurstCount) == nil {
+	if !r.writer.HasRecentChanges(maxUnpacedLogLength) || r.ownChangeLimiter.ChargeUnits(r.loop.Now(), 1, ownChangeBurstCount) == nil {
 		return nil
 	}
 	return &protocol.Error{

@@ -2,7 +2,7 @@ package room
 
 import "time"
 
-// Once a room's log has maxUnpacedLogLength changes, it takes one update each pacedUpdateInterval. Members
+// Once a room's log has maxUnpacedLogLength recent changes, it takes one update each pacedUpdateInterval. Members
 // within their own rate limits could otherwise build a log whose copies delay the node's heartbeats.
 const (
 	maxUnpacedLogLength = 40_000
@@ -14,7 +14,7 @@ const (
 // stageWhenDue calls stage at once, or in the member's turn. A later call replaces one that still waits.
 func (m *Member) stageWhenDue(stage func()) {
 	r := m.room
-	if len(r.pacedMembers) == 0 && len(r.writer.Staged.GetLog()) < maxUnpacedLogLength {
+	if len(r.pacedMembers) == 0 && !r.writer.HasRecentChanges(maxUnpacedLogLength) {
 		stage()
 		return
 	}
