@@ -34,7 +34,7 @@ On ac32721c no acknowledged join or leave was lost, and none of 831,680 due deli
 - In `isolate-holders`, a host's `start-recording` got `no-recorder` 0.3 s after the recorder's join had been posted, and the room was recorded for 3 minutes. The timeout in `startRecording` answers `unavailable` only while that join is uncommitted, and not for a committed recorder without a connection.
 - A member got `reset`, with a correct roster, 2 s after its join was confirmed. The owner had changed just after that confirmation, so the new one probably still had the member's `MaxRosterVersion`.
 
-**Open in the harness.** Until these are corrected, a run can exit with status 1 for no fault of the product.
+**False alarms of the harness,** [corrected since](replaced-tests-black-box.md).
 
 - The workload waits for an admission although the host has ended.
 - What a stale-attempt probe receives provisionally counts as its session's second delivery (9 violations).

@@ -29,6 +29,8 @@ func (h *history) checkViews() {
 	for _, event := range h.events {
 		s := h.sessions[event.Session]
 		switch joined := getJoined(event); {
+		case h.isStaleConnection[event.Connection]:
+			continue
 		case joined != nil && isWaitingGuest(joined):
 			delete(views, s)
 			continue

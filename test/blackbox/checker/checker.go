@@ -28,6 +28,7 @@ type session struct {
 	admissionTime time.Duration
 	// readmissionTime dates the next such "joined" after a restore has undone the admission. It is 0 otherwise.
 	readmissionTime time.Duration
+	maxAttempt      int
 }
 
 func (s *session) hasWaited() bool { return s.admissionTime > s.joinTime }
@@ -58,7 +59,9 @@ type room struct {
 	writes   map[setting][]*write
 	// firstRequests has the first message of each connection.
 	firstRequests map[int64]*record.Event
-	hasViewers    bool
+	// isStaleConnection marks those that repeat an overtaken attempt. What they get provisionally is not the client's state.
+	isStaleConnection map[int64]bool
+	hasViewers        bool
 }
 
 type checker struct {
@@ -80,6 +83,7 @@ func CheckRecord(events []*record.Event) *Report {
 			rooms[event.Room] = &room{
 				checker: c, name: event.Room, sessions: map[string]*session{},
 				messages: map[string]*message{}, firstRequests: map[int64]*record.Event{}, writes: map[setting][]*write{},
+				isStaleConnection: map[int64]bool{},
 			}
 		}
 		c.countEvent(event)
@@ -119,7 +123,9 @@ func (r *room) addEvent(event *record.Event) {
 	s.events = append(s.events, event)
 	switch {
 	case event.Sent != nil && r.firstRequests[event.Connection] == nil && event.Connection != 0:
-		r.firstRequests[event.Connection] = event
+		attempt := getAttempt(event.Sent)
+		r.firstRequests[event.Connection], r.isStaleConnection[event.Connection] = event, attempt > 0 && attempt < s.maxAttempt
+		s.maxAttempt = max(s.maxAttempt, attempt)
 	case getJoined(event) != nil && s.joinTime == never:
 		s.joinTime, s.memberID = event.Time, getJoined(event).MemberID
 	case event.IsAbandoned:

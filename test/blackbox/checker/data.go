@@ -106,7 +106,7 @@ func (r *room) checkDeliveries(s *session) {
 	deliveryTimes, latestSendTimes := map[*message]time.Duration{}, map[*session]time.Duration{}
 	deliveryConnections := map[*message]int64{}
 	for position, event := range s.events {
-		if event.Received != nil && event.Received.DataGap != nil {
+		if event.Received != nil && event.Received.DataGap != nil && !r.isStaleConnection[event.Connection] {
 			// A client that was offline learns of the loss late.
 			startTime := max(s.startTime, min(latestTime, event.Time-convergenceTime))
 			r.expect(DataGapCause, event.Time, r.mayLoseData(startTime, event.Time) || s.startsWithOwnLeave(position+1), "%s got a gap", s)
@@ -127,6 +127,9 @@ func (r *room) checkDeliveries(s *session) {
 		}
 		isAfterJoin := !m.IsReliable() || m.firstTime > r.getAccessTime(s) || r.mayLoseData(m.sendTime, event.Time)
 		r.expect(DataIntegrity, event.Time, isAfterJoin, "%s got %.12q from before its join", s, m.Text)
+		if r.isStaleConnection[event.Connection] {
+			continue
+		}
 		if earlierTime, isRepeat := deliveryTimes[m]; m.sender != s {
 			followsGap := m.IsReliable() && len(gapTimes) > 0 && gapTimes[len(gapTimes)-1] > earlierTime
 			// The resume of this connection could not name a message that an earlier one has delivered since.

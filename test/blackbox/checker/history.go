@@ -17,7 +17,7 @@ type observedChange struct {
 	time time.Duration
 }
 
-// snapshot is a whole roster, from "joined" or GET members. A room that is not found has version 0.
+// snapshot is a whole roster, from "joined" or GET members. A room that is not found has version 0, unless isAbsence.
 type snapshot struct {
 	event   *record.Event
 	version uint64
@@ -27,6 +27,11 @@ type snapshot struct {
 	// isCurrent says that it must include everything from before requestTime.
 	isCurrent   bool
 	requestTime time.Duration
+}
+
+// isAbsence reports whether a room was not found after a loss of the store. It was empty at version, or at an unknown later one.
+func (s snapshot) isAbsence() bool {
+	return s.event.Call != nil && s.event.Call.Status == 404 && s.version != 0
 }
 
 func (s snapshot) findMember(id uint32) (record.Member, bool) {
@@ -91,10 +96,9 @@ func (h *history) addEvent(event *record.Event) {
 	switch message := event.Received; {
 	case event.Call != nil && event.Call.Operation == "members" && (event.Call.Status == 200 || event.Call.Status == 404):
 		reply := event.Call.Reply
-		if count := len(h.versionRises); event.Call.Status == 404 && h.getKnownVersion(event.Call.StartTime) > 0 &&
-			h.hasLossBetween(h.versionRises[count-1].time, event.Time) {
+		if rise := h.getLatestRise(event.Call.StartTime); event.Call.Status == 404 && h.hasLossBetween(rise.time, event.Time) {
 			// Nothing copies an ended room anew, so its holders may all have ended before the loss. It must still be empty.
-			reply.RosterVersion = h.getKnownVersion(event.Time)
+			reply.RosterVersion = rise.Version
 		}
 		h.addSnapshot(event, reply.RosterVersion, reply.Members, &reply.RoomState, true)
 		h.addChanges(event, reply.Changes)
@@ -167,11 +171,16 @@ func (h *history) getLeaveTime(memberID uint32) time.Duration {
 
 // getKnownVersion returns the highest version that anyone had seen before instant.
 func (h *history) getKnownVersion(instant time.Duration) uint64 {
+	return h.getLatestRise(instant).Version
+}
+
+// getLatestRise returns the last of versionRises before instant, or the zero value.
+func (h *history) getLatestRise(instant time.Duration) observedChange {
 	count := sort.Search(len(h.versionRises), func(index int) bool { return h.versionRises[index].time >= instant })
 	if count == 0 {
-		return 0
+		return observedChange{}
 	}
-	return h.versionRises[count-1].Version
+	return h.versionRises[count-1]
 }
 
 // listSnapshotsAfter returns the snapshots that must include everything from before instant.

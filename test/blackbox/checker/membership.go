@@ -58,7 +58,7 @@ func (h *history) checkDurability() {
 			}
 			// Nobody may have seen the change of a leave just before every copy was destroyed.
 			_, isPresent := roster.findMember(s.memberID)
-			h.expect(JoinDurability, roster.event.Time, isPresent || !hasLeft && h.findLeaveCause(s, roster.event.Time),
+			h.expect(JoinDurability, roster.event.Time, isPresent || (!hasLeft || roster.isAbsence()) && h.findLeaveCause(s, roster.event.Time),
 				"version %d lacks %s", roster.version, s)
 		}
 	}

@@ -46,17 +46,23 @@ func (h *history) checkReplay() {
 			}
 		}
 		for _, s := range snapshots[version] {
+			if s.isAbsence() {
+				continue
+			}
 			actual := map[uint32]record.Member{}
 			for _, member := range s.members {
 				actual[member.ID] = member
 			}
-			if s.event.Call != nil && s.event.Call.Status == 404 && version != 0 {
-				h.checkUnseenLeaves(members, s.event.Time)
-			} else if members != nil {
+			if members != nil {
 				h.expect(RosterOrder, s.event.Time, maps.Equal(actual, members),
 					"version %d is %v, expected %v", version, actual, members)
 			}
 			members = actual
+		}
+		for _, s := range snapshots[version] {
+			if s.isAbsence() {
+				h.checkUnseenLeaves(members, s.event.Time)
+			}
 		}
 		if h.hasViewers && members != nil {
 			h.rosters[version] = maps.Clone(members)
@@ -87,6 +93,7 @@ func (h *history) checkFreshness() {
 	for _, event := range h.events {
 		s := h.sessions[event.Session]
 		switch joined := getJoined(event); {
+		case h.isStaleConnection[event.Connection]:
 		case joined != nil && joined.Members != nil:
 			mayReset := h.mayLoseData(s.startTime, event.Time)
 			isValid := s.startTime < h.startTime || (!joined.IsReset || mayReset) && joined.RosterVersion >= versions[s.name]

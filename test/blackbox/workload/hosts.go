@@ -150,7 +150,12 @@ func (m *hostedMeeting) admitGuest(guest *signallingClient) {
 			guest.setOffline(false)
 		}
 		m.runCommand(record.Command{Action: "admit", Identity: guest.identity})
-		guest.waitUntil("the admission", func(state clientState) bool { return !state.isWaiting })
+		// The end of the host's session may have cancelled the command.
+		guest.waitUntil("the admission", func(state clientState) bool { return !state.isWaiting || m.host.getState().hasEnded })
+		if guest.getState().isWaiting {
+			guest.leaveRoom()
+			return
+		}
 	}
 	guest.sendChat()
 	m.guests = append(m.guests, guest)
