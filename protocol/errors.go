@@ -42,8 +42,9 @@ type Error struct {
 	// LeaveReason and RosterVersion describe the committed leave behind ErrorLeft.
 	LeaveReason   LeaveReason `json:"leaveReason,omitempty"`
 	RosterVersion uint64      `json:"rosterVersion,omitempty"`
-	// CommandSequence is that of the leave's RosterChange.
+	// CommandSequence and RevokesTokens are those of the leave's RosterChange.
 	CommandSequence uint32 `json:"commandSequence,omitempty"`
+	RevokesTokens   bool   `json:"revoked,omitempty"`
 }
 
 func (e *Error) Error() string { return fmt.Sprintf("%s: %s", e.Code, e.Message) }

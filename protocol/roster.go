@@ -139,6 +139,8 @@ type RosterChange struct {
 	Reason  LeaveReason `json:"reason,omitempty"`
 	// CommandSequence is that of the member's own ActionEnd, if that has caused its leave.
 	CommandSequence uint32 `json:"commandSequence,omitempty"`
+	// RevokesTokens marks a leave whose ActionEnd has also revoked the room's tokens.
+	RevokesTokens bool `json:"revoked,omitempty"`
 	// Room, unless it is zero, is the room's new state. Such a change is an update that leaves Member as it was.
 	Room RoomState `json:"room,omitzero"`
 }

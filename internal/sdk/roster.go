@@ -104,6 +104,7 @@ func (c *Client) handleMemberLeft(change protocol.RosterChange) {
 		c.handleOwnLeave(&protocol.Error{
 			Code: protocol.ErrorLeft, Message: "the member left the roster with reason " + string(change.Reason),
 			IsFatal: true, LeaveReason: change.Reason, RosterVersion: change.Version, CommandSequence: change.CommandSequence,
+			RevokesTokens: change.RevokesTokens,
 		})
 	}
 }

@@ -5,6 +5,7 @@ import { launchChromium } from './harness/browsers.js';
 import { Call } from './harness/call.js';
 import { Client } from './harness/client.js';
 import { Cluster } from './harness/cluster.js';
+import { clickPanelButton } from './harness/people-panel.js';
 
 const MARKUP = '<img src=x onerror=alert(1)>';
 
@@ -39,13 +40,13 @@ test('a member of the audience watches, raises a hand, speaks after a crash, and
     await page.screenshot({ path: `${process.env.SCREENSHOT_DIRECTORY}/audience.png` });
 
   cluster.failProcess(await cluster.waitUntilProtected(room, 2), 'SIGKILL');
-  await page.click('#audience-list .promote');
+  await clickPanelButton(page, '#audience-list .promote');
   await (await viewer.page.waitForSelector('#call [data-source=microphone]:enabled'))?.click();
   await host.waitForAudio(1);
   await page.waitForSelector('#audience[hidden]');
 
-  await page.click('#people-list .more');
-  await page.click('#people-list [data-right=publish]');
+  await clickPanelButton(page, '#people-list .more');
+  await clickPanelButton(page, '#people-list [data-right=publish]');
   await waitForText(page, '#people-title', 'Participants (1)');
   await page.waitForSelector('#audience:not([hidden])');
   await viewer.page.waitForFunction(() => probe.room.localParticipant.isAudience);

@@ -5,9 +5,13 @@ import { launchChromium } from './harness/browsers.js';
 import { Call } from './harness/call.js';
 import { Client } from './harness/client.js';
 import { Cluster } from './harness/cluster.js';
+import { clickPanelButton, waitForSettledPanel } from './harness/people-panel.js';
 import { joinWithoutMedia } from './harness/signalling-member.js';
 
 const NAME = 'Maria Rodriguez de la Fuente';
+
+/** @param {Page} page */
+const waitForFrame = (page) => page.evaluate(() => new Promise((resolve) => requestAnimationFrame(resolve)));
 
 /**
  * Clicks at the centre of `selector` twice, as Safari reports a double tap. The page handles the first click in between.
@@ -17,9 +21,11 @@ const NAME = 'Maria Rodriguez de la Fuente';
  * @param {string} settledSelector Matches once the first click has had its effect.
  */
 async function tapTwice(page, selector, settledSelector) {
+  await page.$eval(selector, (button) => button.scrollIntoView({ block: 'nearest' }));
+  await waitForFrame(page);
+  await waitForSettledPanel();
   const taps = await page.evaluateHandle((query) => {
     const button = /** @type {HTMLElement} */ (document.querySelector(query));
-    button.scrollIntoView({ block: 'nearest' });
     const { x, y, width, height } = button.getBoundingClientRect();
     const options = { clientX: x + width / 2, clientY: y + height / 2, detail: 1, bubbles: true, cancelable: true };
     return [new MouseEvent('click', options), new MouseEvent('click', options)];
@@ -55,10 +61,11 @@ test("a host's actions reach only their target, and the page's statements are tr
     await page.click('[aria-controls=people-panel]');
     await page.evaluate(() => probe.room.setSourcesBlockedForAll(true));
     await page.waitForSelector('#block-all-button[aria-pressed=true]');
-    await (await page.waitForSelector('#audience-list .promote'))?.click();
+    await page.waitForSelector('#audience-list .promote');
+    await clickPanelButton(page, '#audience-list .promote');
     await waitForStatus('may speak');
     await viewer.page.waitForSelector('#call [data-source=microphone]:enabled');
-    await page.waitForSelector('#people-list li:nth-child(2) .hand[hidden]');
+    await page.waitForSelector('#people-list li[title^=maria] .hand[hidden]');
     await page.waitForSelector('#people-list:focus');
   });
 
@@ -74,7 +81,7 @@ test("a host's actions reach only their target, and the page's statements are tr
     await waitForStatus('Lock is on');
     await page.evaluate(() => probe.room.setLocked(false));
     await waitForStatus('Lock is off');
-    await page.click('#invite-button');
+    await clickPanelButton(page, '#invite-button');
     await waitForStatus('admits one guest');
     await page.evaluate(() => probe.room.setLocked(true));
     await waitForStatus('The meeting is locked');
@@ -86,7 +93,7 @@ test("a host's actions reach only their target, and the page's statements are tr
     const guest = await openClient({ identity: 'eve', name: 'Bao' });
     await guest.waitForPreview();
     await guest.page.click('#join-button');
-    await guest.page.waitForSelector('#waiting:not([hidden])');
+    await guest.page.waitForSelector('#waiting:not([hidden]) ::-p-text(may be recorded)');
     await joinWithoutMedia(context, cluster, room, 'Bao');
     await page.waitForSelector('#waiting-list li:nth-child(2)');
     const marks = await page.$$eval('#waiting-list .suffix', (all) => all.map(({ textContent }) => textContent));
@@ -117,6 +124,69 @@ test("a host's actions reach only their target, and the page's statements are tr
       );
       assert.equal(new Set(visibleMarks.filter((text) => /#\d/.test(text ?? ''))).size, 2, selector);
     }
+  });
+
+  await context.test('a row that takes the position of another just before a click ignores it', async () => {
+    await page.waitForSelector('#people-list li:nth-child(3) .more');
+    await waitForFrame(page);
+    const outcome = await page.evaluate(async () => {
+      const [, first, second] = document.querySelectorAll('#people-list li');
+      const { x, y } = /** @type {Element} */ (first.querySelector('.more')).getBoundingClientRect();
+      const moreButton = /** @type {HTMLElement} */ (second.querySelector('.more'));
+      moreButton.focus({ preventScroll: true });
+      // The event is local, so that the click follows it at once on any machine.
+      const [speaker, twin] = probe.room.remoteParticipants.values();
+      /** @param {number[]} handVersions */
+      const setHands = (handVersions) =>
+        [probe.room.localParticipant, twin].forEach((participant, index) => {
+          Object.assign(participant, { handVersion: handVersions[index] });
+          probe.room.emit('participantUpdated', /** @type {typeof speaker} */ (participant));
+        });
+      const listTitles = () =>
+        [...document.querySelectorAll('#people-list li')].map((row) => row.getAttribute('title'));
+      setHands([1, 2]);
+      await Promise.resolve();
+      const target = document.elementFromPoint(x + 4, y + 4);
+      const click = new MouseEvent('click', {
+        clientX: x + 4,
+        clientY: y + 4,
+        detail: 1,
+        bubbles: true,
+        cancelable: true,
+      });
+      const result = {
+        isOtherMember: target === moreButton,
+        isAccepted: target?.dispatchEvent(click),
+        hasFocus: document.activeElement === moreButton,
+        raisedOrder: listTitles(),
+      };
+      setHands([0, 0]);
+      return { ...result, loweredOrder: listTitles() };
+    });
+    assert.deepEqual(outcome, {
+      isOtherMember: true,
+      isAccepted: false,
+      hasFocus: true,
+      raisedOrder: ['Ada', 'maria@example.org', 'maria@example.com'],
+      loweredOrder: ['Ada', 'maria@example.com', 'maria@example.org'],
+    });
+    await waitForStatus('Click again');
+  });
+
+  await context.test("a waiting guest with a member's name is qualified", async () => {
+    // The second Bao of the earlier test still waits.
+    await page.waitForSelector('#waiting-list li:only-child .suffix:empty');
+    const namesake = await (await openClient({ identity: 'bao@example.com', name: 'Bao' })).join();
+    await page.waitForSelector('#waiting-list .suffix::-p-text(#)');
+    await namesake.page.click('#leave-button');
+    await page.waitForSelector('#waiting-list .suffix:empty');
+    await namesake.page.close();
+  });
+
+  await context.test('a copy of the address bar does not admit anyone as the member', async () => {
+    const copy = await Client.open(browser, '', await page.evaluate(() => location.href), { sources: [] });
+    await copy.page.waitForSelector('#ended-detail::-p-text(ask a host)');
+    await copy.page.close();
   });
 
   await context.test('a five-line draft leaves the messages in view in a low window', async () => {
@@ -163,8 +233,7 @@ test("a host's actions reach only their target, and the page's statements are tr
     assert.deepEqual([...host.pageErrors, ...viewer.pageErrors], []);
   });
 
-  const todo = 'a client is not told that the end has revoked its token';
-  await context.test('Join again is absent after an end that revokes the links', { todo }, async () => {
+  await context.test('Join again is absent after an end that revokes the links', async () => {
     await cluster.postOperation('end', { room, revoke: 'true' });
     await viewer.page.waitForSelector('#ended:not([hidden])');
     assert.equal(await viewer.page.$eval('#rejoin-button', (button) => button.checkVisibility()), false);

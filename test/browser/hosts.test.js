@@ -4,6 +4,7 @@ import { launchChromium } from './harness/browsers.js';
 import { Call } from './harness/call.js';
 import { Client } from './harness/client.js';
 import { Cluster } from './harness/cluster.js';
+import { clickPanelButton, waitForSettledPanel } from './harness/people-panel.js';
 
 const MARKUP = '<img src=x onerror=alert(1)>';
 
@@ -26,7 +27,7 @@ test("a host's controls on the meeting page", async (context) => {
   const clickDuringCrash = async (selector, memberCount) => {
     const owner = await cluster.waitUntilProtected(call.room, memberCount);
     cluster.failProcess(owner, 'SIGSTOP');
-    await page.click(selector);
+    await clickPanelButton(page, selector);
     cluster.failProcess(owner, 'SIGKILL');
   };
   /** @param {string} expected */
@@ -58,7 +59,8 @@ test("a host's controls on the meeting page", async (context) => {
   });
 
   await context.test('remove a member during a crash', async () => {
-    await page.click('#people-list li:nth-child(2) .more');
+    await clickPanelButton(page, '#people-list li:nth-child(2) .more');
+    await waitForSettledPanel();
     await clickDuringCrash('#people-list li:nth-child(2) .remove', 3);
     await waitForStatus(`${MARKUP} was removed.`);
     await heckler.page.waitForSelector('#ended:not([hidden]) ::-p-text(You were removed)');

@@ -56,7 +56,7 @@ test('the waiting room, rights, blocks, hands, attributes and the lock on the me
   const invitation = await page.waitForSelector('#invitation:not([hidden]) span');
   const guest = await Client.open(browser, 'guest', String(await invitation?.evaluate((span) => span.textContent)));
   guest.page.on('dialog', (dialog) => dialog.accept(MARKUP));
-  const guestRow = '#people-list li:nth-child(2)';
+  const guestRow = '#people-list li[title^=guest-]';
 
   await context.test('an invited guest waits, and is admitted during a crash', async () => {
     await guest.waitForPreview();

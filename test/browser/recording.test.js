@@ -8,6 +8,7 @@ import { launchChromium } from './harness/browsers.js';
 import { Call } from './harness/call.js';
 import { Client } from './harness/client.js';
 import { Cluster } from './harness/cluster.js';
+import { clickPanelButton } from './harness/people-panel.js';
 import { buildCommand, waitUntil } from './harness/process.js';
 
 /** @typedef {{identity: string, source: string, file?: string, startMs: number, durationMs: number}} Track */
@@ -76,7 +77,7 @@ test("a host records Chromium's sources through a crash, and ffmpeg composes the
   await page.click('[aria-controls=people-panel]');
   // A slow machine can miss the recorder's timeout.
   const startRecording = async () => {
-    await page.click('#record-button');
+    await clickPanelButton(page, '#record-button');
     await page.waitForFunction(() => document.querySelector('#host-status')?.textContent !== 'Sending…');
     return page.evaluate(() => probe.room.isRecording);
   };
@@ -105,7 +106,7 @@ test("a host records Chromium's sources through a crash, and ffmpeg composes the
   if (process.env.SCREENSHOT_DIRECTORY)
     await page.screenshot({ path: `${process.env.SCREENSHOT_DIRECTORY}/recording.png` });
 
-  await page.click('#record-button');
+  await clickPanelButton(page, '#record-button');
   for (const each of [page, guest.page]) await each.waitForSelector('#recording[hidden]');
   await waitUntil('the recording is complete', () => readManifest().status === 'complete', TIMEOUT_MS);
   for (const each of [page, guest.page]) await each.close();
@@ -174,6 +175,6 @@ test('the page says that nobody records, until the next recorder continues', asy
   assert.ok(await page.$('#recording-interrupted[hidden]'));
   successor.kill('SIGKILL');
   await page.waitForSelector('#recording-interrupted:not([hidden])');
-  await page.click('#record-button');
+  await clickPanelButton(page, '#record-button');
   await page.waitForSelector('#recording-interrupted[hidden]');
 });

@@ -2,6 +2,14 @@ import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { computeLayout, getPageSize, promoteToFirstPage } from '../../web/meeting/layout.js';
 import { parseMeetingLink } from '../../web/meeting/link.js';
+import {
+  describeCaptureError,
+  describeChatError,
+  describeJoinError,
+  describeRequestError,
+  describeRoomError,
+} from '../../web/meeting/messages.js';
+import { SteadycallError } from '../../web/sdk/index.js';
 
 const TILE_GAP = 8;
 
@@ -45,4 +53,21 @@ test("a meeting link yields the token's claims and each gateway once", () => {
 test('a damaged meeting link names its defect', () => {
   assert.throws(() => parseMeetingLink('https://a.test/'), /no #token/);
   assert.throws(() => parseMeetingLink('https://a.test/#token=a.eyJyb29t'), /damaged/);
+});
+
+test("no message of the page has an error's own text", (context) => {
+  context.mock.method(console, 'error', () => {});
+  const describers = [describeRequestError, describeRoomError, describeChatError, describeJoinError];
+  for (const code of /** @type {const} */ ([
+    'bad-request',
+    'too-large',
+    'forbidden',
+    'room-locked',
+    'negotiation-failed',
+  ])) {
+    const error = new SteadycallError(code, 'field x is 7');
+    for (const text of [...describers.map((describe) => describe(error)), describeCaptureError('camera', error)])
+      assert.doesNotMatch(text, /field x/);
+  }
+  assert.equal(describeJoinError(new Error('The token is damaged.')), 'The token is damaged.');
 });

@@ -2,8 +2,9 @@
 
 /** @import { RemoteParticipant, Room } from '../sdk/index.js' */
 /** @import { ReportResult } from './host.js' */
+/** @import { Namesakes } from './names.js' */
 import { cloneTemplate, getElement, setText, setVisible } from './dom.js';
-import { readLabel, renderNames } from './names.js';
+import { readLabel } from './names.js';
 
 /** Spaces the requests for the list, of which each costs the room a write. */
 const REFRESH_DELAY_MS = 500;
@@ -26,9 +27,10 @@ async function promoteViewer(room, viewer) {
 
 /**
  * @param {Room} room
+ * @param {Namesakes} namesakes
  * @param {ReportResult} reportResult
  */
-export function bindAudienceList(room, reportResult) {
+export function bindAudienceList(room, namesakes, reportResult) {
   const panel = getElement('#people-panel', HTMLElement);
   const list = getElement('#audience-list', HTMLElement);
   const filterInput = getElement('#people-filter', HTMLInputElement);
@@ -62,7 +64,10 @@ export function bindAudienceList(room, reportResult) {
       setVisible('.hand', page.participants[index]?.isHandRaised ?? false, row);
       if (list.children[index] !== row) list.insertBefore(row, list.children[index] ?? null);
     }
-    renderNames([...listed.values()].map((row, index) => [page.participants[index], row]));
+    namesakes.setList(
+      'viewers',
+      [...listed.values()].map((row, index) => [page.participants[index], row]),
+    );
     [rows, next] = [listed, page.next];
     nextButton.textContent = next > 0 ? 'Next page' : 'First page';
     nextButton.hidden = next === 0 && after === 0;
@@ -89,6 +94,7 @@ export function bindAudienceList(room, reportResult) {
   const render = () => {
     const { count, raisedHandCount } = room.audience;
     setVisible('#audience', count > 0);
+    if (count === 0) namesakes.setList('viewers', []);
     setText('#audience-title', `Audience (${count})`);
     handsButton.textContent = `Raised hands (${raisedHandCount})`;
     setText('#audience-hands span', String(raisedHandCount));

@@ -4,6 +4,7 @@ import { bindPanels, bindShortcuts } from './controls.js';
 import { getElement, setText, setVisible, showScreen } from './dom.js';
 import {
   DELAYED_QUALITY_MESSAGE,
+  describeRoomError,
   MEDIA_UNREACHABLE_MESSAGE,
   QUALITY_MESSAGES,
   RECONNECTING_MESSAGE,
@@ -74,9 +75,9 @@ export function showCall(room, leaveCall) {
       showCallError('', 'room');
       setText('#reconnecting', RECONNECTING_MESSAGE);
     })
-    .on('error', ({ code, message }) => {
-      if (code === 'media-unreachable') setText('#reconnecting', MEDIA_UNREACHABLE_MESSAGE);
-      else showCallError(message, 'room');
+    .on('error', (error) => {
+      if (error.code === 'media-unreachable') setText('#reconnecting', MEDIA_UNREACHABLE_MESSAGE);
+      else showCallError(describeRoomError(error), 'room');
     });
   watchRosterDelay(room, (message) => {
     delayMessage = message;

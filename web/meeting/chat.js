@@ -1,6 +1,7 @@
 /** @import { Participant, Room, SteadycallError } from '../sdk/index.js' */
 import { splitLinks } from './chat-links.js';
 import { cloneTemplate, getElement, setText, setVisible } from './dom.js';
+import { describeChatError } from './messages.js';
 import { getNameKey } from './names.js';
 import { ScrollFollower } from './scroll-follower.js';
 
@@ -83,15 +84,14 @@ export class Chat {
       message.classList.remove('pending');
       this.#removeOldestEntry();
     } catch (error) {
-      const { code, message: cause } = /** @type {SteadycallError} */ (error);
-      if (code === 'disconnected') {
+      if (/** @type {SteadycallError} */ (error).code === 'disconnected') {
         getElement('#unsent-messages', HTMLElement).append(message);
         setVisible('#unsent-messages', true);
         return;
       }
       message.remove();
       this.#input.value = `${text}\n${this.#input.value}`.trim();
-      this.#showError(`The message was not sent${code === 'too-large' ? ' because it is too long' : ''}: ${cause}`);
+      this.#showError(describeChatError(error));
     }
   }
 

@@ -146,7 +146,7 @@ export class Devices {
     this.#clearProblem(kind);
     await this.#room
       .setAudioOutputDevice(deviceId)
-      .catch(({ message }) => this.#reportProblem(kind, `The speaker cannot be used: ${message}`));
+      .catch(() => this.#reportProblem(kind, 'The speaker cannot be used.'));
     void this.#render();
   }
 

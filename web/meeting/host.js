@@ -1,6 +1,7 @@
 // A host's controls. The server checks the right; the page only hides what would be refused.
 
 /** @import { Enforcement, RemoteParticipant, Room, Source } from '../sdk/index.js' */
+/** @import { Namesakes } from './names.js' */
 import { bindAudienceList } from './audience.js';
 import { cloneTemplate, getElement, setText, setVisible } from './dom.js';
 import { formatInvitationLink } from './link.js';
@@ -39,7 +40,7 @@ const describeInvitation = (isLocked) =>
  * @param {string} outdatedText
  * @param {string} currentText
  */
-function correctStatus(outdatedText, currentText) {
+export function correctStatus(outdatedText, currentText) {
   if (getElement('#host-status', HTMLElement).textContent === outdatedText) setText('#host-status', currentText);
 }
 
@@ -48,8 +49,11 @@ export class HostControls {
   #room;
   #requestCount = 0;
 
-  /** @param {Room} room */
-  constructor(room) {
+  /**
+   * @param {Room} room
+   * @param {Namesakes} namesakes
+   */
+  constructor(room, namesakes) {
     this.#room = room;
     const render = () => this.#renderRoomControls();
     room.on('localParticipantUpdated', render).on('roomStateChanged', render).on('recordingChanged', render);
@@ -63,8 +67,8 @@ export class HostControls {
     };
     room.on('recordingChanged', renderRecordingStatus).on('roomStateChanged', renderRecordingStatus);
     render();
-    bindWaitingList(room, (request, successMessage) => this.#reportResult(request, successMessage));
-    bindAudienceList(room, (request, successMessage) => this.#reportResult(request, successMessage));
+    bindWaitingList(room, namesakes, (request, successMessage) => this.#reportResult(request, successMessage));
+    bindAudienceList(room, namesakes, (request, successMessage) => this.#reportResult(request, successMessage));
     getElement('#lower-hands-button', HTMLButtonElement).onclick = () =>
       this.#reportResult(room.lowerAllHands(), 'All hands are lowered.');
     getElement('#invite-button', HTMLButtonElement).onclick = () =>

@@ -7,12 +7,14 @@ import { getElement, setText, setVisible, showScreen } from './dom.js';
 import {
   checkExpiry,
   findReachableAddress,
+  getFullAddress,
   getReturnToken,
+  hideToken,
   importDisabledSources,
   parseMeetingLink,
   setReturnToken,
 } from './link.js';
-import { DENIED_MESSAGE, END_MESSAGES, RETRY_ADVICE, REVOCATION_HINT, TOKEN_ADVICE } from './messages.js';
+import { DENIED_MESSAGE, describeJoinError, END_MESSAGES, REVOCATION_HINT, TOKEN_ADVICE } from './messages.js';
 import { runPrejoin } from './prejoin.js';
 import { waitForAdmission } from './waiting.js';
 
@@ -34,8 +36,11 @@ function showEnd(title, detail, canRejoin) {
 }
 
 async function runMeeting() {
-  const link = parseMeetingLink(location.href);
+  const link = parseMeetingLink(getFullAddress());
   importDisabledSources();
+  hideToken(link);
+  // A navigation to the same address replaces the history entry, and loads no page.
+  addEventListener('popstate', () => getFullAddress().includes('token=') || hideToken(link));
   document.title = `${link.room} · Steadycall`;
   room.localParticipant.rights.publish = link.canPublish;
   const devices = new Devices(room, (message) => {
@@ -55,8 +60,8 @@ async function runMeeting() {
   room.on('disconnected', (reason) => {
     const title = isWaiting && reason === 'removed' ? DENIED_MESSAGE : END_MESSAGES[reason];
     // A removal also revokes this page's token.
-    const canRejoin = reason !== 'removed' && reason !== 'unsupported';
-    showEnd(title ?? `You were disconnected (${reason})`, reason === 'room-ended' ? REVOCATION_HINT : '', canRejoin);
+    const canRejoin = reason !== 'removed' && reason !== 'unsupported' && !room.hasEndedWithRevocation;
+    showEnd(title ?? 'You were disconnected', room.hasEndedWithRevocation ? REVOCATION_HINT : '', canRejoin);
   });
   await room.connect(link.gatewayUrls, link.token, { name, videoCodec: link.videoCodec, returnToken });
   setReturnToken(link, room.returnToken);
@@ -93,11 +98,9 @@ runMeeting().catch((error) => {
   void room.disconnect(); // Releases the preview's devices.
   const code = error instanceof SteadycallError ? error.code : undefined;
   if (code === 'disconnected') return showEnd('You did not join the meeting', '', true);
-  const advice = TOKEN_ADVICE[code ?? ''] ?? RETRY_ADVICE[code ?? ''];
-  if (advice !== undefined) console.error(error.message);
   showEnd(
     END_MESSAGES[code ?? ''] ?? 'You cannot join this meeting',
-    advice ?? error.message,
+    describeJoinError(error),
     code !== undefined && code !== 'unsupported' && !TOKEN_ADVICE[code],
   );
 });

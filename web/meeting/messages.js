@@ -33,8 +33,9 @@ export const VIEWER_LINK_MESSAGE = 'This link does not allow a microphone or cam
 export const BLOCKED_SOURCE_MESSAGE = 'A host keeps this turned off';
 /** @type {Record<Source, string>} */
 export const BLOCK_LABELS = { microphone: 'Kept muted', camera: 'Camera blocked', screen: 'Sharing blocked' };
+export const SHIFTED_LIST_MESSAGE = 'The list had just changed. Click again.';
 export const DENIED_MESSAGE = 'A host has declined your request to join';
-export const REVOCATION_HINT = 'You can join again unless the host has also made its links stop working.';
+export const REVOCATION_HINT = 'Its links no longer work.';
 
 /** @type {Record<string, string | undefined>} */
 const REQUEST_ERROR_MESSAGES = {
@@ -47,11 +48,46 @@ const REQUEST_ERROR_MESSAGES = {
   'no-recorder': 'No recorder is available, so nothing is recorded.',
 };
 
-/** @param {unknown} error */
-export function describeRequestError(error) {
+/** @type {Record<string, string | undefined>} */
+const ROOM_ERROR_MESSAGES = {
+  'video-unavailable': "This browser cannot show the others' video.",
+  'negotiation-failed': 'This browser could not set up audio and video.',
+  'rate-limited': REQUEST_ERROR_MESSAGES['rate-limited'],
+  forbidden: REQUEST_ERROR_MESSAGES.forbidden,
+};
+
+/** @type {Record<string, string | undefined>} */
+const CHAT_ERROR_MESSAGES = {
+  'too-large': 'The message was not sent because it is too long.',
+  forbidden: 'The message was not sent because you are not allowed to chat.',
+  'rate-limited': 'The message was not sent because there were too many. Try again in a moment.',
+};
+
+/**
+ * Returns the page's wording for an error. Its own text is written for programmers, so that goes to the console.
+ * @param {unknown} error
+ * @param {Record<string, string | undefined>} messagesByCode
+ * @param {string} defaultMessage
+ */
+function describeError(error, messagesByCode, defaultMessage) {
   const { code, message } = /** @type {{code: string, message: string}} */ (error);
-  return REQUEST_ERROR_MESSAGES[code] ?? `The request has failed: ${message}.`;
+  console.error(message);
+  return messagesByCode[code] ?? defaultMessage;
 }
+
+/** @param {unknown} error */
+export const describeRequestError = (error) => describeError(error, REQUEST_ERROR_MESSAGES, 'The request has failed.');
+
+/** @param {unknown} error */
+export const describeRoomError = (error) =>
+  describeError(error, ROOM_ERROR_MESSAGES, 'Something has failed. If the call does not work, reload the page.');
+
+/** @param {unknown} error */
+export const describeChatError = (error) => describeError(error, CHAT_ERROR_MESSAGES, 'The message was not sent.');
+
+/** @param {Error} error Only the SDK's errors have a code. The others come from the page's check of its link. */
+export const describeJoinError = (error) =>
+  describeError(error, { ...TOKEN_ADVICE, ...RETRY_ADVICE }, 'code' in error ? '' : error.message);
 
 /**
  * These replace the server's text, which is written for programmers.
@@ -67,7 +103,8 @@ export const TOKEN_ADVICE = {
  * Likewise, for the refusals after which the same link can work.
  * @type {Record<string, string | undefined>}
  */
-export const RETRY_ADVICE = {
+const RETRY_ADVICE = {
+  'bad-request': 'Your name may be too long, or the link damaged.',
   unavailable: 'It may be busy or recovering. Try again in a moment.',
   unreachable: 'Check your connection, and try again.',
   'no-capacity': '',
@@ -97,8 +134,7 @@ export const END_MESSAGES = {
  * @param {unknown} error
  */
 export function describeCaptureError(source, error) {
-  const { name, message } = /** @type {Error} */ (error);
-  switch (name) {
+  switch (/** @type {Error} */ (error).name) {
     case 'NotAllowedError':
       // Browsers report a closed picker and a refusal by the system alike.
       if (source === 'screen')
@@ -110,6 +146,10 @@ export function describeCaptureError(source, error) {
     case 'NotReadableError':
       return `Your ${source} could not be started. Another program may be using it.`;
     default:
-      return `Your ${source} could not be started: ${message}`;
+      return describeError(
+        error,
+        { forbidden: `You are not allowed to turn on your ${source}.` },
+        `Your ${source} could not be started.`,
+      );
   }
 }

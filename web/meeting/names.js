@@ -1,5 +1,5 @@
 /** @import { Participant, Room } from '../sdk/index.js' */
-import { setText } from './dom.js';
+import { batchPerFrame, setText } from './dom.js';
 
 /**
  * Returns a key that is equal for names that read alike.
@@ -28,23 +28,6 @@ export const readLabel = (row) =>
   `${row.querySelector('bdi')?.textContent}${row.querySelector('.suffix')?.textContent}`;
 
 /**
- * Names the rows of a list of guests or viewers, and qualifies the names that are ambiguous within it.
- * @param {[Participant, HTMLElement][]} entries
- */
-export function renderNames(entries) {
-  /** @type {Map<string, number>} */
-  const counts = new Map();
-  const keys = entries.map(([{ name }]) => getNameKey(name));
-  for (const key of keys) counts.set(key, (counts.get(key) ?? 0) + 1);
-  for (const [index, [participant, row]] of entries.entries()) {
-    const qualifier = formatQualifier(participant, counts.get(keys[index]) ?? 0);
-    setText('bdi', participant.name + qualifier, row);
-    setText('.suffix', qualifier && formatNumber(participant), row);
-    row.title = participant.identity;
-  }
-}
-
-/**
  * @param {Participant} participant
  * @param {number} namesakeCount Includes `participant`.
  */
@@ -58,6 +41,9 @@ export class Namesakes {
   #groups = new Map();
   /** @type {Set<(participant: Participant) => void>} */
   #listeners = new Set();
+  /** @type {Map<'guests' | 'viewers', [Participant, HTMLElement][]>} */
+  #lists = new Map();
+  #scheduleListRender = batchPerFrame(() => this.#renderLists());
 
   /** @param {Room} room */
   constructor(room) {
@@ -82,6 +68,30 @@ export class Namesakes {
   }
 
   /**
+   * Names the rows of a host's list, and qualifies each name that a member or another listed person has too.
+   * @param {'guests' | 'viewers'} listName
+   * @param {[Participant, HTMLElement][]} entries
+   */
+  setList(listName, entries) {
+    this.#lists.set(listName, entries);
+    this.#renderLists();
+  }
+
+  #renderLists() {
+    const entries = [...this.#lists.values()].flat();
+    const keys = entries.map(([{ name }]) => getNameKey(name));
+    // A person who has just been admitted or promoted is in two lists.
+    const idsByKey = new Map(keys.map((key) => [key, new Set([...(this.#groups.get(key) ?? [])].map(({ id }) => id))]));
+    for (const [index, [{ id }]] of entries.entries()) idsByKey.get(keys[index])?.add(id);
+    for (const [index, [participant, row]] of entries.entries()) {
+      const qualifier = formatQualifier(participant, idsByKey.get(keys[index])?.size ?? 0);
+      setText('bdi', participant.name + qualifier, row);
+      setText('.suffix', qualifier && formatNumber(participant), row);
+      row.title = participant.identity;
+    }
+  }
+
+  /**
    * @param {Participant} participant
    * @param {boolean} isPresent
    */
@@ -93,5 +103,6 @@ export class Namesakes {
     if (group.size > 0) this.#groups.set(key, group);
     else this.#groups.delete(key);
     if (group.size <= 2) for (const member of group) this.#listeners.forEach((listener) => listener(member));
+    if ([...this.#lists.values()].some((entries) => entries.length > 0)) this.#scheduleListRender();
   }
 }

@@ -1,15 +1,12 @@
 /** @import { LocalParticipant, RemoteParticipant, Room } from '../sdk/index.js' */
 /** @import { Namesakes } from './names.js' */
-import { ignoreRepeatedActivations, keepFocusInside } from './activation.js';
+import { ignoreClicksAfterShifts, ignoreRepeatedActivations, keepFocusInside } from './activation.js';
 import { cloneTemplate, getElement, renderAvatar, setText, setVisible } from './dom.js';
-import { HostControls } from './host.js';
-import { BLOCK_LABELS } from './messages.js';
+import { correctStatus, HostControls } from './host.js';
+import { BLOCK_LABELS, SHIFTED_LIST_MESSAGE } from './messages.js';
 import { formatNumber } from './names.js';
 
 /** @typedef {LocalParticipant | RemoteParticipant} Participant */
-
-/** The lowest value of the CSS property `order`. */
-const MIN_ORDER = -(2 ** 31);
 
 /** The participant list. An event updates only its own row, so the cost does not grow with the room. */
 export class PeopleList {
@@ -20,6 +17,12 @@ export class PeopleList {
   #filterInput = getElement('#people-filter', HTMLInputElement);
   /** @type {Map<Participant, HTMLElement>} */
   #rows = new Map();
+  /**
+   * The rows are in ascending order of these.
+   * @type {WeakMap<Element, number>}
+   */
+  #sortKeys = new WeakMap();
+  #joinCount = 0;
   /** @type {Participant[]} */
   #speakers = [];
 
@@ -30,9 +33,14 @@ export class PeopleList {
   constructor(room, namesakes) {
     this.#room = room;
     this.#namesakes = namesakes;
-    this.#hostControls = new HostControls(room);
+    this.#hostControls = new HostControls(room, namesakes);
     ignoreRepeatedActivations('#people-panel');
-    keepFocusInside(getElement('#people-panel', HTMLElement), this.#list);
+    const panel = getElement('#people-panel', HTMLElement);
+    ignoreClicksAfterShifts(panel, (isIgnored) => {
+      if (isIgnored) setText('#host-status', SHIFTED_LIST_MESSAGE);
+      else correctStatus(SHIFTED_LIST_MESSAGE, '');
+    });
+    keepFocusInside(panel, this.#list);
     let wasHost = room.localParticipant.rights.host;
     room
       .on('participantConnected', (participant) => this.#addRow(participant))
@@ -58,8 +66,8 @@ export class PeopleList {
   /** @param {Participant} participant */
   #addRow(participant) {
     const row = cloneTemplate('#person-template');
+    row.dataset.joinIndex = String(this.#joinCount++);
     this.#rows.set(participant, row);
-    this.#list.append(row);
     this.#renderRow(participant);
     this.#renderCount();
   }
@@ -95,12 +103,29 @@ export class PeopleList {
     setText('.separator', role && attributes.status ? ' · ' : '', row);
     setText('q', attributes.status ?? '', row);
     // Raised hands come first, in the order of their versions.
-    row.style.order = participant.isHandRaised ? String(MIN_ORDER + participant.handVersion) : '';
+    const joinKey = Number(row.dataset.joinIndex);
+    this.#insertRow(row, participant.isHandRaised ? Number.MIN_SAFE_INTEGER + participant.handVersion : joinKey);
     setVisible('.hand', participant.isHandRaised, row);
     setVisible('.sharing', participant.isScreenShareEnabled, row);
     setVisible('.camera', participant.isCameraEnabled, row);
     setVisible('.muted', !participant.isMicrophoneEnabled, row);
     if ('videoTracks' in participant) this.#hostControls.renderActions(row, participant);
+  }
+
+  /**
+   * Orders the elements themselves, since Tab ignores the CSS property `order`.
+   * @param {HTMLElement} row
+   * @param {number} sortKey
+   */
+  #insertRow(row, sortKey) {
+    if (this.#sortKeys.get(row) === sortKey) return;
+    const focused = document.activeElement;
+    row.remove();
+    this.#sortKeys.set(row, sortKey);
+    let previous = this.#list.lastElementChild;
+    while (previous && Number(this.#sortKeys.get(previous)) > sortKey) previous = previous.previousElementSibling;
+    this.#list.insertBefore(row, previous ? previous.nextSibling : this.#list.firstChild);
+    if (focused instanceof HTMLElement && row.contains(focused)) focused.focus({ preventScroll: true });
   }
 
   #renderCount() {

@@ -2,8 +2,9 @@
 
 /** @import { RemoteParticipant, Room } from '../sdk/index.js' */
 /** @import { ReportResult } from './host.js' */
+/** @import { Namesakes } from './names.js' */
 import { batchPerFrame, cloneTemplate, getElement, setText, setVisible, showScreen } from './dom.js';
-import { readLabel, renderNames } from './names.js';
+import { readLabel } from './names.js';
 
 /**
  * Shows the waiting screen, and resolves at the admission. It never does if the room disconnects first.
@@ -23,9 +24,10 @@ export function waitForAdmission(room, leaveCall) {
 /**
  * Lists the waiting guests for a host.
  * @param {Room} room
+ * @param {Namesakes} namesakes
  * @param {ReportResult} reportResult
  */
-export function bindWaitingList(room, reportResult) {
+export function bindWaitingList(room, namesakes, reportResult) {
   /** @type {Map<RemoteParticipant, HTMLElement>} */
   const rows = new Map();
   /** @param {RemoteParticipant} guest */
@@ -42,7 +44,7 @@ export function bindWaitingList(room, reportResult) {
     const guests = new Set(room.localParticipant.rights.host ? room.waitingParticipants.values() : []);
     for (const [guest, row] of rows) if (!guests.has(guest) && rows.delete(guest)) row.remove();
     for (const guest of guests) if (!rows.has(guest)) addRow(guest);
-    renderNames([...rows]);
+    namesakes.setList('guests', [...rows]);
     for (const selector of ['#waiting-guests', '#waiting-notice']) setVisible(selector, guests.size > 0);
     setText('#waiting-title', `Waiting (${guests.size})`);
     setText('#waiting-notice', `${guests.size} waiting to join`);

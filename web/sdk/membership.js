@@ -31,6 +31,8 @@ const CAPABILITIES = { acceptsFragments: true, acceptsBeacon: true, acceptsFallb
 
 /** One roster entry, from Join to Leave. It repeats every unacknowledged request on each new connection. */
 export class Membership {
+  /** Whether the end of the meeting has revoked its tokens. */
+  isTokenRevoked = false;
   memberId = 0;
   /** Whether a Join has been sent and not refused, so that a roster entry may exist. */
   mayHaveJoined = false;
@@ -256,6 +258,7 @@ export class Membership {
     if (kind === 'leave') {
       this.signalling.acknowledgeLeave(version);
       this.commands.handleLeave(change.commandSequence);
+      this.isTokenRevoked = Boolean(change.revoked);
       this.#endWithLeave(reason);
     } else {
       this.#committedPublishing = member.publishing;
@@ -295,9 +298,10 @@ export class Membership {
   }
 
   /** @param {ServerError} error */
-  #handleRefusal({ code, message, leaveReason, commandSequence, dataGap }) {
+  #handleRefusal({ code, message, leaveReason, commandSequence, revoked, dataGap }) {
     if (dataGap) this.#handler.handleMessage({ dataGap: { index: this.#dataIndex } });
     this.commands.handleLeave(commandSequence);
+    this.isTokenRevoked = Boolean(revoked);
     this.#handler.handleEnd(leaveReason ?? code, new SteadycallError(code, message));
   }
 

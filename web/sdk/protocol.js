@@ -62,7 +62,7 @@ export const BEACON_STREAM_ID = 'beacon';
  */
 /** @typedef {{locked?: boolean, waitingRoom?: boolean, blockedSources?: Publishing, attributes?: Attributes, recordingVersion?: number, recorderStalled?: boolean}} StoredRoomState */
 /** @typedef {'requested' | 'timeout' | 'replaced' | 'removed' | 'room-ended' | 'roster-lost' | 'audience'} LeaveReason */
-/** @typedef {{version: number, kind: 'join' | 'update' | 'leave', member: Member, reason?: LeaveReason, commandSequence?: number, room?: StoredRoomState}} RosterChange */
+/** @typedef {{version: number, kind: 'join' | 'update' | 'leave', member: Member, reason?: LeaveReason, commandSequence?: number, revoked?: boolean, room?: StoredRoomState}} RosterChange */
 /** @typedef {'downlink' | 'sender' | 'no-slot' | 'codec' | 'overload'} PauseReason */
 /** @typedef {{memberId: number, source: VideoSource, height: number}} Tile */
 /** @typedef {{memberId: number, source: VideoSource, slot: number, fallbackSlot?: number, paused?: PauseReason}} TileState */
@@ -98,6 +98,7 @@ export const BEACON_STREAM_ID = 'beacon';
  * @property {boolean} [fatal]
  * @property {number} [retryAfterMs]
  * @property {number} [commandSequence]
+ * @property {boolean} [revoked]
  * @property {LeaveReason} [leaveReason]
  * @property {boolean} [dataGap] The member has missed data messages from before its leave.
  * @property {number} [rosterVersion]

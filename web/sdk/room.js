@@ -161,6 +161,11 @@ export class Room extends RoomCommands {
     return this.#members.recorderId !== 0;
   }
 
+  /** After `disconnected` with `room-ended`: whether that end has also revoked the tokens. */
+  get hasEndedWithRevocation() {
+    return this.#membership?.isTokenRevoked ?? false;
+  }
+
   /** Whether a recording has been started, and no recorder is in the room or media does not reach it. */
   get isRecordingInterrupted() {
     return this.roomState.isRecordingStarted && (!this.isRecording || this.roomState.isRecorderStalled);

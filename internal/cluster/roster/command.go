@@ -39,6 +39,11 @@ func (c *Change) GetEndSequence() uint32 {
 	return 0
 }
 
+// RevokesTokens reports whether the change is a leave whose end has also revoked the room's tokens.
+func (c *Change) RevokesTokens() bool {
+	return c.Reason == protocol.LeaveRoomEnded && c.Command.Command.RevokesTokens
+}
+
 // resultSlotCount is the number of results that are kept for the commands of one identity. It exceeds the commands that
 // a client can have pending, and can so repeat.
 const resultSlotCount = 2 * protocol.MaxPendingCommands

@@ -204,7 +204,9 @@ func ToProtocol(changes []Change) []protocol.RosterChange {
 }
 
 func (c *Change) toProtocol() protocol.RosterChange {
-	converted := protocol.RosterChange{Version: c.Version, Kind: c.Kind, Member: c.Record.Member, Reason: c.Reason, CommandSequence: c.GetEndSequence()}
+	converted := protocol.RosterChange{
+		Version: c.Version, Kind: c.Kind, Member: c.Record.Member, Reason: c.Reason, CommandSequence: c.GetEndSequence(), RevokesTokens: c.RevokesTokens(),
+	}
 	if c.Meeting != nil {
 		converted.Room = c.Meeting.RoomState
 	}

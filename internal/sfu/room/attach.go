@@ -90,7 +90,7 @@ func (r *Room) findLeave(record *roster.Record) *roster.Change {
 func (r *Room) newLeftError(record *roster.Record) *protocol.Error {
 	if leave := r.findLeave(record); leave != nil {
 		err := protocol.NewLeftError(record.ID, leave.Reason)
-		err.RosterVersion, err.CommandSequence = leave.Version, leave.GetEndSequence()
+		err.RosterVersion, err.CommandSequence, err.RevokesTokens = leave.Version, leave.GetEndSequence(), leave.RevokesTokens()
 		return err
 	}
 	committed := r.writer.Committed
