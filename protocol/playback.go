@@ -13,6 +13,8 @@ type Playback struct {
 	ConcealedMillis int64 `json:"concealedMs"`
 	// CPULimitedMillis is the time in which the client has sent less video for lack of CPU.
 	CPULimitedMillis int64 `json:"cpuLimitedMs"`
+	// IsCPUUnmeasured means that the client's browser has never said whether it lacks CPU.
+	IsCPUUnmeasured bool `json:"cpuUnmeasured,omitempty"`
 }
 
 // maxPlaybackMillis exceeds MaxVideoSlots tiles for a year.

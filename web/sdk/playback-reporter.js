@@ -8,6 +8,8 @@ const SAMPLES_PER_MS = 48;
 /** Tells the node what the user has seen and heard, for the record of the call. */
 export class PlaybackReporter {
   #totals = { audioMs: 0, concealedMs: 0, cpuLimitedMs: 0 };
+  /** Firefox reports no limitation, and other browsers only that of a video that they send. */
+  #isCpuMeasured = false;
   /** @type {RTCStatsReport | undefined} */
   #previousStats;
   /** @type {ReturnType<typeof setInterval> | undefined} */
@@ -37,7 +39,11 @@ export class PlaybackReporter {
     const totals = Object.entries({ ...this.#totals, ...this.#stallMeter.getTotals() });
     if (!this.#timer || totals.every(([, value]) => value === 0)) return;
     const playback = Object.fromEntries(totals.map(([name, value]) => [name, Math.round(value)]));
-    this.#send({ ping: { playback: /** @type {Playback} */ (playback) } });
+    this.#send({
+      ping: {
+        playback: /** @type {Playback} */ ({ ...playback, ...(!this.#isCpuMeasured && { cpuUnmeasured: true }) }),
+      },
+    });
   }
 
   close() {
@@ -51,6 +57,7 @@ export class PlaybackReporter {
     let isCpuLimited = false;
     report?.forEach((stats) => {
       if (stats.type === 'inbound-rtp' && stats.kind === 'audio') this.#addAudio(stats);
+      this.#isCpuMeasured ||= stats.qualityLimitationReason !== undefined;
       isCpuLimited ||= stats.qualityLimitationReason === 'cpu';
     });
     if (isCpuLimited) this.#totals.cpuLimitedMs += REPORT_INTERVAL_MS;

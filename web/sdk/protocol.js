@@ -34,7 +34,7 @@ export const BEACON_STREAM_ID = 'beacon';
 /** @typedef {'camera' | 'screen'} VideoSource */
 /** @typedef {'microphone' | VideoSource} Source */
 /** @typedef {Record<Source, boolean>} Publishing */
-/** @typedef {Record<'videoMs' | 'stalledMs' | 'audioMs' | 'concealedMs' | 'cpuLimitedMs', number>} Playback */
+/** @typedef {Record<'videoMs' | 'stalledMs' | 'audioMs' | 'concealedMs' | 'cpuLimitedMs', number> & {cpuUnmeasured?: boolean}} Playback */
 /** @typedef {{publish: boolean, subscribe: boolean, data: boolean, host?: boolean}} Rights */
 /** @typedef {keyof Rights} Right */
 /** @typedef {Record<string, string>} Attributes */

@@ -128,9 +128,11 @@ func (d *diagnosis) addOutage() {
 func (d *diagnosis) addServers() {
 	servers, totals := &d.call.Record.Servers, d.totals
 	severity := max(d.getFrozenShare(totals.CauseTimes[quality.CauseFailover]), d.getCallShare(servers.GapTime))
-	d.addFinding(servers.TakeoverCount == 1, CauseFailover, severity,
+	isGapMeasured := d.summary.FailoverGapMillis != nil
+	d.addFinding(!isGapMeasured, CauseFailover, severity, "Server %s failed, and the length of the interruption was not measured.", servers.FailedNode)
+	d.addFinding(isGapMeasured && servers.TakeoverCount == 1, CauseFailover, severity,
 		"Server %s failed, and another took the call over after %.1f s.", servers.FailedNode, float64(servers.GapTime)/1000)
-	d.addFinding(servers.TakeoverCount > 1, CauseFailover, severity,
+	d.addFinding(isGapMeasured && servers.TakeoverCount > 1, CauseFailover, severity,
 		"%d servers failed, the last being %s, and the takeovers took %.1f s in total.", servers.TakeoverCount, servers.FailedNode, float64(servers.GapTime)/1000)
 	frozenShare, sheddingShare := d.getFrozenShare(totals.CauseTimes[quality.CauseOverload]), d.getCallShare(totals.SheddingTime)
 	d.addFinding(frozenShare > 0 || isLimitNoticeable(totals.SheddingTime, sheddingShare), CauseOverload, frozenShare+limitWeight*sheddingShare,

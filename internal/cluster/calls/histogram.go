@@ -68,7 +68,7 @@ func (m *Metrics) addCall(record *Record, summary *Summary) {
 	if summary.RTTMillis != nil {
 		m.RTT.addValue(new(float64(*summary.RTTMillis) / 1000))
 	}
-	if summary.FailoverGapMillis > 0 {
-		m.FailoverGap.addValue(new(float64(summary.FailoverGapMillis) / 1000 / float64(summary.TakeoverCount)))
+	if gapMillis := getOrZero(summary.FailoverGapMillis); gapMillis > 0 {
+		m.FailoverGap.addValue(new(float64(gapMillis) / 1000 / float64(summary.TakeoverCount)))
 	}
 }

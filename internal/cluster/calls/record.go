@@ -43,7 +43,9 @@ type Servers struct {
 	FailedNode, OverloadedNode string
 	TakeoverCount, MoveCount   int
 	// GapTime sums the times from a node's last heartbeat until the next node had a path to the client.
-	GapTime quality.Millis
+	// GapCount counts them. It omits a takeover before which the client had no working path, or after which it has had none.
+	GapTime  quality.Millis
+	GapCount int
 	// DetectionTileTime sums the tile time from a node's last heartbeat until its takeover, which no worker samples.
 	DetectionTileTime quality.Millis
 }
@@ -102,6 +104,7 @@ func (r *Recorder) RevertTakeover() {
 func (r *Recorder) HandleNomination(now eventloop.Time) {
 	if r.failureTime != 0 {
 		r.record.Servers.GapTime += quality.ToMillis(now.Sub(r.failureTime))
+		r.record.Servers.GapCount++
 		r.failureTime = 0
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/curvato/steadycall/internal/media/quality"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/protocol"
 )
 
 // testCall has two tiles, and takes one sample a second over TCP.
@@ -65,5 +66,29 @@ func TestMeasuredLossOutranksATimeout(t *testing.T) {
 	c.addSamples(30, true)
 	if summary := c.Summarize(); summary.Cause != CauseUplink || len(summary.Findings) != 2 {
 		t.Errorf("expected the uplink's loss, and then the silence, actual %+v", summary)
+	}
+}
+
+func TestFailoverGapIsNilUntilItIsMeasured(t *testing.T) {
+	c := startTestCall()
+	c.addSamples(10, false)
+	c.recorder.Inherit(Node{"sfu-2", "eu"}, c.now.Add(300*time.Millisecond), c.now)
+	if summary := c.Summarize(); summary.FailoverGapMillis != nil || summary.Cause != CauseFailover {
+		t.Errorf("expected a failover without a gap before the nomination, actual %+v", summary)
+	}
+	c.recorder.HandleNomination(c.now.Add(400 * time.Millisecond))
+	if gapMillis := getOrZero(c.Summarize().FailoverGapMillis); gapMillis != 400 {
+		t.Errorf("the gap is %d ms, expected 400", gapMillis)
+	}
+}
+
+func TestCPULimitedIsNilUnlessTheClientHasMeasuredIt(t *testing.T) {
+	for _, isUnmeasured := range []bool{false, true} {
+		c := startTestCall()
+		c.addSamples(10, false)
+		c.recorder.HandlePlayback(1, protocol.Playback{AudioMillis: 1000, IsCPUUnmeasured: isUnmeasured})
+		if share := c.Summarize().Client.CPULimited; (share == nil) != isUnmeasured {
+			t.Errorf("CPULimited is %v with IsCPUUnmeasured %t", share, isUnmeasured)
+		}
 	}
 }

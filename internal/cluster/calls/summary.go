@@ -54,9 +54,9 @@ type Summary struct {
 	Transport   *string `json:"transport"`
 	RejoinCount int     `json:"rejoins"`
 	// TakeoverCount counts the failures of the member's node, and MoveCount the planned changes of node.
-	TakeoverCount     int   `json:"takeovers"`
-	MoveCount         int   `json:"moves"`
-	FailoverGapMillis int64 `json:"failoverGapMs"`
+	TakeoverCount     int    `json:"takeovers"`
+	MoveCount         int    `json:"moves"`
+	FailoverGapMillis *int64 `json:"failoverGapMs"`
 	// Node and NodeRegion are those of the last node, and Region is the member's.
 	Node       string `json:"node"`
 	NodeRegion string `json:"nodeRegion,omitempty"`
@@ -132,8 +132,11 @@ func (c *Call) Summarize() *Summary {
 		Downlink:       summarizeLink(&totals.Downlink, measuredTime), Uplink: summarizeLink(&totals.Uplink, measuredTime),
 		RTTMillis:     computeMean(int64(totals.RTTSum), totals.RTTCount),
 		RejoinCount:   max(record.SessionCount-1, 0) + record.RestartCount,
-		TakeoverCount: servers.TakeoverCount, MoveCount: servers.MoveCount, FailoverGapMillis: int64(servers.GapTime),
+		TakeoverCount: servers.TakeoverCount, MoveCount: servers.MoveCount,
 		Node: servers.Node, NodeRegion: servers.Region, Region: c.MemberRegion,
+	}
+	if servers.GapCount == servers.TakeoverCount {
+		summary.FailoverGapMillis = new(int64(servers.GapTime))
 	}
 	if measuredTime > 0 {
 		summary.Transport = new(transportNames[totals.GetMainTransport()])
@@ -143,7 +146,9 @@ func (c *Call) Summarize() *Summary {
 		summary.Client = &ClientSummary{
 			VideoStall: computeShare(playback.StalledMillis, playback.VideoMillis),
 			AudioLoss:  computeShare(playback.ConcealedMillis, playback.AudioMillis),
-			CPULimited: computeShare(playback.CPULimitedMillis, summary.DurationMillis),
+		}
+		if !playback.IsCPUUnmeasured {
+			summary.Client.CPULimited = computeShare(playback.CPULimitedMillis, summary.DurationMillis)
 		}
 	}
 	summary.Cause, summary.Findings = c.diagnose(summary, &totals)

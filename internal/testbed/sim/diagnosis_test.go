@@ -153,7 +153,7 @@ func TestRecordNamesTheFailedNode(t *testing.T) {
 				if call.TakeoverCount != 1 || call.RejoinCount != 0 || call.IsPartial || len(call.Findings) != 1 || strings.Contains(call.Findings[0], call.Node) {
 					t.Errorf("%s: expected one takeover from another node than %s and nothing else, actual %+v", call.identity, call.Node, call.Summary)
 				}
-				expectFigure(t, "failoverGapMs", &call.FailoverGapMillis, 400, 390)
+				expectFigure(t, "failoverGapMs", call.FailoverGapMillis, 400, 390)
 				// The standby lacks up to 8 s: 5 s between replicas, and 1 s each for a sample, a poll and a replication.
 				expectFigure(t, "measuredMs", &call.MeasuredMillis, float64(call.DurationMillis-4500), 4500)
 			}
