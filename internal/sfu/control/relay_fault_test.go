@@ -259,3 +259,23 @@ func TestSectionsOfALargeRoomSettleAfterSeveralPathsBreak(t *testing.T) {
 		checkSingleSessions(t, clients)
 	}
 }
+
+// A lost segment delays the owner's replies just before the partition, so the third region has answered since.
+func TestRegionThatIsCutOffJustAfterALateReplyTakesNoSection(t *testing.T) {
+	t.Parallel()
+	for lead := 110 * time.Millisecond; lead <= 230*time.Millisecond; lead += 30 * time.Millisecond {
+		c := newRegionalCluster(t, 2, 0)
+		clients := joinFromRegions(c, room, "us", "in")
+		c.Loop.RunFor(3 * time.Second)
+		owner, cutOff := clients[1].GetMediaNode(), c.ListRegionProcesses("eu")
+		owner.SetBlockedPeers(cutOff...)
+		c.Loop.RunFor(lead)
+		for _, process := range cutOff {
+			process.IsStoreBlocked = true
+			process.SetBlockedPeers(slices.Concat(c.ListRegionProcesses("us"), c.ListRegionProcesses("in"))...)
+		}
+		if c.Loop.RunFor(3 * time.Second); c.CountTakeovers() != 0 {
+			t.Errorf("lead %v: expected no takeover, actual %d", lead, c.CountTakeovers())
+		}
+	}
+}

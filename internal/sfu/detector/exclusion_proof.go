@@ -30,7 +30,7 @@ func (w *OwnerWatch) hasExclusionProof() bool {
 	contactTime := w.peer.GetContactTime()
 	return w.isRecent(w.storeTime) || w.cluster.haveAllGatewaysLost(w.peer.Address, contactTime) ||
 		w.cluster.ReachesMajority(func(peer *liveness.Peer) bool {
-			return peer.AnsweredTime > max(contactTime, w.peer.GetSilenceStart()) && !peer.IsClosed
+			return peer.AnsweredTime > max(contactTime, w.peer.GetSilenceStart()) && !peer.IsClosed && !w.cluster.hasRegionStoppedAnswering(peer)
 		})
 }
 

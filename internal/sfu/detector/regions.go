@@ -60,6 +60,22 @@ func (c *Cluster) IsRegionSilent(region string) bool {
 	return len(peers) > 0 && !slices.ContainsFunc(peers, func(peer *liveness.Peer) bool { return peer.IsUp(InquiryDelay) })
 }
 
+// hasRegionStoppedAnswering reports whether peer is in another region, where a reply is overdue and no later heartbeat
+// has one. Its earlier replies then do not show that this node still reaches it.
+func (c *Cluster) hasRegionStoppedAnswering(peer *liveness.Peer) bool {
+	region := c.getRegion(peer.Address)
+	if region == c.Region {
+		return false
+	}
+	var answeredTime, unansweredTime eventloop.Time
+	for _, other := range c.listRegionPeers(region) {
+		if answeredTime = max(answeredTime, other.AnsweredTime); other.GetDelay() >= InquiryDelay {
+			unansweredTime = max(unansweredTime, other.GetSilenceStart().Add(-other.RoundTrip))
+		}
+	}
+	return unansweredTime >= answeredTime
+}
+
 func (c *Cluster) listRegionPeers(region string) []*liveness.Peer {
 	return slices.DeleteFunc(c.Monitor.ListPeers(), func(peer *liveness.Peer) bool {
 		return c.getRegion(peer.Address) != region
