@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/curvato/steadycall/internal/testbed/checker"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
+	"github.com/curvato/steadycall/internal/testbed/report"
 )
 
 const regionFaultScenario = `{duration: 24s, links: {good: ` + goodLink + `},
@@ -85,4 +87,16 @@ func TestGatewaysOfACutOffRegionSendJoinsElsewhere(t *testing.T) {
 	t.Parallel()
 	_, result := runHealthyScenario(t, fmt.Sprintf(joinFaultScenario, "9s", "isolate-peers"))
 	checkRange(t, "longest wait for a join, ms", *result.Joins.AckMaxMillis, 1, 3000)
+}
+
+func TestMemberWhoHasJustJoinedReturnsSoonInAPartitionBetweenRegions(t *testing.T) {
+	t.Parallel()
+	expectedfailure.Mark(t, "a client that one gateway of a cut-off region sends away dials that region's next one")
+	for seed := 1; seed <= 20 && !t.Failed(); seed++ {
+		result := report.Build(runScenario(t, `{seed: `+fmt.Sprint(seed)+`, duration: 12s, links: {good: `+goodLink+`},
+cluster: {regions: {us: 2, eu: 2, in: 2}, zones: 2, region_rtt: {us-eu: 90ms, eu-in: 140ms, us-in: 200ms}},
+rooms: [{count: 20, size: 4, cameras: 0, spanning: 100%, regions: {us: 1, eu: 1}, links: good, join: {start: 2s, over: 3s}}],
+faults: [{at: 5s, action: isolate-peers, target: "region:eu"}]}`, Options{}), report.Driver{Name: "sim"})
+		checkRange(t, "longest audio gap, ms", *result.Failover.AudioGapMaxMillis, 1, 2800)
+	}
 }
