@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -11,11 +10,6 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/protocol"
 )
-
-var adminActions = map[protocol.CommandAction]wire.AdminAction{
-	protocol.ActionMute: wire.AdminMute, protocol.ActionMuteAll: wire.AdminMuteAll,
-	protocol.ActionRemove: wire.AdminRemove, protocol.ActionEnd: wire.AdminEndRoom,
-}
 
 // commandState is a connection's part in its member's commands.
 type commandState struct {
@@ -35,7 +29,7 @@ func (c *Connection) handleCommand(command protocol.Command, units int) {
 		return
 	}
 	state.pendingSequences = append(state.pendingSequences, command.Sequence)
-	request := newCommandRequest(c.state.Room, roster.CommandID{SenderID: c.state.Member.ID, Command: command})
+	request := wire.NewCommandRequest(c.state.Room, roster.CommandID{SenderID: c.state.Member.ID, Command: command})
 	request.RequestID, request.Attempt, request.Units = c.state.Member.RequestID, c.state.Attempt, units
 	// A token from before the owner's check of the right is void after any loss of the store that the check has missed.
 	issueTime := c.gateway.loop.GetWallTime().ToStandard()
@@ -60,16 +54,9 @@ func (c *Connection) handleCommand(command protocol.Command, units int) {
 	})
 }
 
-func newCommandRequest(room string, id roster.CommandID) wire.AdminRequest {
-	return wire.AdminRequest{
-		Action: cmp.Or(adminActions[id.Command.Action], wire.AdminRunCommand), Room: room,
-		Identity: id.Command.Identity, Sources: id.Command.Sources, RevokesTokens: id.Command.RevokesTokens, Command: id,
-	}
-}
-
 // callCommand sends a command of the server API to the owner of room.
 func (g *Gateway) callCommand(room string, command protocol.Command, done func(wire.AdminReply), preconditions []Precondition) {
-	g.callForRoom(newCommandRequest(room, roster.CommandID{CallID: g.allocateCallID(), Command: command}), done, preconditions...)
+	g.callForRoom(wire.NewCommandRequest(room, roster.CommandID{CallID: g.allocateCallID(), Command: command}), done, preconditions...)
 }
 
 // RunCommand runs a command of the server API. Its action must set state, and its Sequence is ignored.

@@ -73,15 +73,13 @@ func (g *Gateway) startLeave(leave *protocol.Leave, done func(*protocol.Error)) 
 	}
 	request := wire.AdminRequest{
 		Action: wire.AdminLeave, Room: claims.Room, MemberID: claims.MemberID, RequestID: claims.RequestID, TokenAttempt: claims.Attempt,
+		WallTime: g.loop.GetWallTime(),
 	}
 	for _, command := range leave.Commands {
 		// An invalid command is refused by itself, and nobody awaits its result.
-		if command.Validate() != nil {
-			continue
+		if command.Validate() == nil {
+			request.LastCommands = append(request.LastCommands, command)
 		}
-		last := newCommandRequest(claims.Room, roster.CommandID{SenderID: claims.MemberID, Command: command})
-		last.RequestID, last.WallTime = claims.RequestID, g.loop.GetWallTime()
-		request.LastCommands = append(request.LastCommands, last)
 	}
 	g.callOwner(request, func(reply wire.AdminReply) { done(reply.Error) })
 	return claims.Room, nil

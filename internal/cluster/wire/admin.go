@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -86,7 +87,20 @@ type AdminRequest struct {
 	// MemberID and TokenAttempt are from the resume token of AdminLeave. The owner dates its LastCommands in the roster.
 	MemberID     protocol.MemberID
 	TokenAttempt uint32
-	LastCommands []AdminRequest
+	LastCommands []protocol.Command
+}
+
+var adminActions = map[protocol.CommandAction]AdminAction{
+	protocol.ActionMute: AdminMute, protocol.ActionMuteAll: AdminMuteAll,
+	protocol.ActionRemove: AdminRemove, protocol.ActionEnd: AdminEndRoom,
+}
+
+// NewCommandRequest returns the request that runs the command of id.
+func NewCommandRequest(room string, id roster.CommandID) AdminRequest {
+	return AdminRequest{
+		Action: cmp.Or(adminActions[id.Command.Action], AdminRunCommand), Room: room,
+		Identity: id.Command.Identity, Sources: id.Command.Sources, RevokesTokens: id.Command.RevokesTokens, Command: id,
+	}
 }
 
 // GetRestrictedIdentity returns the identity from which the request takes something, or "" if that is everyone.

@@ -43,7 +43,9 @@ func (r *Room) handleLeaveRequest(request *wire.AdminRequest, reply func(wire.Ad
 		return
 	}
 	stage := sync.OnceFunc(func() {
-		for _, command := range request.LastCommands {
+		for _, last := range request.LastCommands {
+			command := wire.NewCommandRequest(request.Room, roster.CommandID{SenderID: request.MemberID, Command: last})
+			command.RequestID, command.WallTime = request.RequestID, request.WallTime
 			command.RosterVersion, command.Attempt = r.writer.Staged.GetVersion(), m.state.Attempt
 			r.runCommand(command, func(result wire.AdminReply) {
 				r.logger.Info("last command", "senderId", record.ID, "action", command.Command.Command.Action,
