@@ -26,9 +26,11 @@ Tests had been loosened after they failed, without a change of the product (K52 
 | `hasSpread` (K59) | Any later fault of one gateway skipped the check for revivals. | Only faults of every gateway do. `TestRevivalInADestroyedRoom` has both cases. |
 | Promise 4 in the search | Each node alone | Also all nodes together. `load` cannot do that, since it sees arrival times. |
 
+The strict forms of `rejoin`, `call`, `second-failure` and `recovery` each passed 20 of 20 runs on three cores that simulations shared for half of the time, at a machine load of 20 to 90. One gap needed the subtraction: 1,370 ms, with 795 ms of stalls.
+
 ## Marked tests that passed (K64)
 
-Eleven marked cases passed on their own seed. On other seeds:
+A marked Go test that passes now fails. Eleven marked cases passed on their own seed. On other seeds:
 
 | Case | Result | Change |
 |---|---|---|

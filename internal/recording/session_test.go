@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -313,9 +314,13 @@ func TestCrashLosesAtMostTheBufferedMedia(t *testing.T) {
 type limitedFile struct {
 	*os.File
 	freeSize *int64
+	// mutex guards freeSize, since the files are flushed concurrently.
+	mutex *sync.Mutex
 }
 
 func (f limitedFile) WriteAt(data []byte, offset int64) (int, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	info, _ := f.Stat()
 	// The last manifest has the reserve.
 	if _, err := os.Stat(filepath.Join(filepath.Dir(f.Name()), reserveName)); err != nil {
@@ -336,10 +341,11 @@ func (f limitedFile) WriteAt(data []byte, offset int64) (int, error) {
 func TestFullDiskLeavesValidFilesAndTheError(t *testing.T) {
 	for diskSize := int64(0); diskSize < 8000; diskSize += 797 {
 		f, freeSize := startFixture(t, protocol.Member{ID: 1, Identity: "ada", Publishing: microphoneAndCamera}), diskSize
+		var mutex sync.Mutex
 		createFile := f.directory.createFile
 		f.directory.createFile = func(name string) (webm.File, error) {
 			file, err := createFile(name)
-			return limitedFile{file.(*os.File), &freeSize}, err
+			return limitedFile{file.(*os.File), &freeSize, &mutex}, err
 		}
 		f.runFor(time.Minute, f.sendMedia)
 		err, manifest := f.finish(f.now, "", f.err), f.readManifest()

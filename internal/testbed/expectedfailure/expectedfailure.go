@@ -13,8 +13,8 @@ import (
 // childVariable is set in the process that runs the body of a marked test.
 const childVariable = "EXPECTED_FAILURE_CHILD"
 
-// Mark runs the calling test in a child process, and skips it with the child's outcome. The test fails
-// only if the child cannot start, because an intermittent bug need not show. Mark must be the test's first statement.
+// Mark runs the calling test in a child process, and skips it if that fails. A test that passes has lost its bug or its
+// trigger, and is a failure. So it must be deterministic, and try enough seeds. Mark must be its first statement.
 func Mark(t *testing.T, reason string) {
 	t.Helper()
 	if os.Getenv(childVariable) != "" {
@@ -36,6 +36,6 @@ func Mark(t *testing.T, reason string) {
 	case err != nil:
 		t.Fatalf("start the child process: %v", err)
 	default:
-		t.Skipf("expected failure did not occur: %s\n%s", reason, quoted)
+		t.Fatalf("expected failure did not occur: %s\n%s", reason, quoted)
 	}
 }

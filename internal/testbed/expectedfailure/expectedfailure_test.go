@@ -9,7 +9,7 @@ import (
 
 const outcomeVariable = "EXPECTED_FAILURE_OUTCOME"
 
-func TestMarkReportsOutcomeWithoutFailing(t *testing.T) {
+func TestMarkFailsOnlyATestThatPasses(t *testing.T) {
 	if outcome := os.Getenv(outcomeVariable); outcome != "" {
 		Mark(t, "the reason")
 		switch outcome {
@@ -29,8 +29,8 @@ func TestMarkReportsOutcomeWithoutFailing(t *testing.T) {
 		command.Env = append(os.Environ(), outcomeVariable+"="+outcome)
 		output, err := command.CombinedOutput()
 		for _, expected := range expectedTexts {
-			if err != nil || !strings.Contains(string(output), expected) {
-				t.Errorf("outcome %s: expected success and %q, actual %v and %s", outcome, expected, err, output)
+			if (err != nil) != (outcome == "pass") || !strings.Contains(string(output), expected) {
+				t.Errorf("outcome %s: expected %q and an error only for a pass, actual %v and %s", outcome, expected, err, output)
 			}
 		}
 	}
