@@ -70,8 +70,9 @@ func (r *Room) isTargetAllowed(link *replication.Link) bool {
 // countLosses predicts the result of a move to link. A standby that has not shown that clients reach it strands all.
 func (r *Room) countLosses(link *replication.Link) section.MoveLosses {
 	p, counts := r.planner, r.Media.CountMoveLosses(link)
-	isVerified := p.Peers.CanReachAnyClient(link.Address) && (p.drain == nil || p.drain.hasAcknowledgement(link.Peer))
-	if !isVerified && (!p.MediaPath.IsSilent() && r.Media.HasConnectedClient() || r.mayHaveClientOutage()) {
+	// Peers.CanReachAnyClient may read every room, so only a room with media asks.
+	hasMedia := !p.MediaPath.IsSilent() && counts.ConnectedCount > 0 || r.mayHaveClientOutage()
+	if hasMedia && (p.drain != nil && !p.drain.hasAcknowledgement(link.Peer) || !p.Peers.CanReachAnyClient(link.Address)) {
 		counts.StrandedCount = max(1, counts.ConnectedCount)
 	}
 	return counts
