@@ -70,7 +70,7 @@ one schedule fails (206001142: media returns over 5 s after a rejoin). The same 
 - A write that is lost without a change of the leader, as when a follower's stream to it breaks, now fails after etcd's 6 to 7 s instead of 0.5 s.
 - Windows start at 64 KB. If all of them together take the link over 6 s, etcd times the first writes out, and they are repeated; `TestBacklogBeyondTheProposalTimeoutDrains` covers that.
 - Reads have no window. Changes of standbys share the queue with joins, and their number after the loss of a region deserves a look.
-- The size of a compressed stream depends on its content, which includes names and messages that users choose. Someone who can both join a room and watch the link between members could learn from that.
+- The size of a compressed stream depends on its content, which includes names and messages that users choose. Someone who can both join a room and watch the link between members could learn from that. That is [fixed since](bugs/store-compression-leaks-names.md).
 - Shedding at the member, with the old timeout, would spare the log but not the node's link, and every shed write makes a node doubt the store. Not built.
 - Comparing a header's revision instead of its value would save a third of the bytes, but a store that has lost data issues revisions again. Compression removes that copy anyway.
 

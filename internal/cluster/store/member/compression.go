@@ -5,16 +5,13 @@ import (
 	"strings"
 	"time"
 
-	"github.com/klauspost/compress/gzip"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+
+	"github.com/curvato/steadycall/internal/cluster/store/maskedgzip"
 )
 
-const (
-	// minCompressionRoundTrip exceeds the distance between zones. From there on, TCP's window limits a stream before the CPU does.
-	minCompressionRoundTrip = 25 * time.Millisecond
-	// compressionLevel is the lowest that finds matches across flushes of a few hundred bytes.
-	compressionLevel = 7
-)
+// minCompressionRoundTrip exceeds the distance between zones. From there on, TCP's window limits a stream before the CPU does.
+const minCompressionRoundTrip = 25 * time.Millisecond
 
 // compressStreams compresses the Raft streams that handler opens while isEnabled. A write has its room's header twice, and
 // the field names of JSON. etcd reads a stream with Go's HTTP client, which asks for gzip and decodes it.
@@ -29,16 +26,15 @@ func compressStreams(handler http.Handler, isEnabled func() bool) http.Handler {
 }
 
 // compressingWriter compresses a response whose handler has called WriteHeader with status 200.
-// It writes no trailer, since a stream has no regular end.
 type compressingWriter struct {
 	http.ResponseWriter
-	compressor *gzip.Writer
+	compressor *maskedgzip.Writer
 }
 
 func (w *compressingWriter) WriteHeader(statusCode int) {
 	if statusCode == http.StatusOK {
 		w.Header().Set("Content-Encoding", "gzip")
-		w.compressor, _ = gzip.NewWriterLevel(w.ResponseWriter, compressionLevel) // The level is valid.
+		w.compressor = maskedgzip.NewWriter(w.ResponseWriter)
 	}
 	w.ResponseWriter.WriteHeader(statusCode)
 }
