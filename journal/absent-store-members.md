@@ -15,14 +15,16 @@
 - A must have *applied* the removal, and its log must promote no third voter. An uncommitted removal proves nothing.
 - Two recoveries must not both succeed. A needs B to be present, and reads its disk. Serving a disk ends a member's own proof, so whoever reads first excludes the other, and also a recovery by all three.
 - The timeouts decide only when the removal is proposed. Raft makes it safe at any time.
-- With five members the removals alone suffice: three voters remain, and one of them can restart.
+
+**Five members were a mistake.** The first version also removed two of five, so that three voters remained and one could restart. Two of those are a quorum, and acknowledged writes from two disks.
+[A tester lost a removal that way](bugs/five-members-acknowledge-from-two-disks.md). Removing only one gains nothing, and a restart beside it would again leave three voters. So only a store of three removes a voter.
 
 **When to remove.** A refused connection means that the identity has ended anyway, so that takes 1 s. A silent member may be cut off. If it is removed, it must copy the database before it votes again,
 and cannot replace a member that fails meanwhile. A minute keeps ordinary partitions and pauses out of that.
 
 **Checks.** `TestStoreSurvivesRandomAbsences` kills, pauses and restarts real members under four writers, with one stale or empty disk in a round. 56 rounds with three and five members lose nothing. Beside a member that is paused or cut off for a minute, a restart takes 5 s, and that member votes 1 to 4 s after its return.
-The protocol has no model, and the simulator's store still waits as before.
+The model (`TestStoreBesideAnAbsentMember`, four mutants; 1.8 million states with three recoveries, and two in CI) has lagging members, an empty disk and rival recoveries, but commits a change of the voters atomically. The simulator's store still waits as before.
 
-**Cost.** The second failure above. With five members of which two are absent, a write needs two disks, not three.
+**Cost.** The second failure above.
 
 **What remains.** The store still waits if B fails within that second or minute, or if A and B both end. Then no process can prove anything, as after a power loss. The six scenarios of the search are all of those kinds.

@@ -73,6 +73,19 @@ func TestRemovedMemberDoesNotContinueWithAVoterThatHasRestarted(t *testing.T) {
 	fixture.waitForAllVoters()
 }
 
+func TestTwoOfFiveMembersAcknowledgeNoWrite(t *testing.T) {
+	t.Parallel()
+	fixture := startStoreFixtureWithOptions(t, devcluster.Options{StoreCount: 5})
+	followers := fixture.waitForAllVoters()[1:]
+	devcluster.KillAll(followers[:2]...)
+	// A store of three would remove an absent voter within this time.
+	time.Sleep(2500 * time.Millisecond)
+	followers[2].Kill()
+	fixture.checkUnavailable()
+	restartProcesses(t, followers[:3]...)
+	fixture.waitForAllVoters()
+}
+
 func TestNodeListNamesAFailedStoreMember(t *testing.T) {
 	fixture := callFixture{startCluster(t, devcluster.Options{StoreCount: 3, GatewayCount: 2, SFUCount: 1}), t}
 	failed := fixture.GetProcesses(config.RoleStore)[0]

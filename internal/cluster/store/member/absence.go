@@ -21,6 +21,10 @@ import (
 // A refusal means that the identity has ended anyway. A silent one may return, and must then copy the database before it votes.
 const refusalTimeout, silenceTimeout = time.Second, time.Minute
 
+// survivorStoreSize is the only number of members to which this applies. Its two remaining voters both store every write,
+// and are a majority. Of five members, three remaining voters would acknowledge a write from two disks.
+const survivorStoreSize = 3
+
 var errAbsentMembers = errors.New("waiting for a leader, or for every member of store.endpoints")
 
 // absence is the period in which a member has not answered the polls.
@@ -57,8 +61,11 @@ func (i *instance) recordAbsences(states []peerState) {
 	}
 }
 
-// removeAbsentVoter does nothing unless a majority of the configured members answers and would still vote.
+// removeAbsentVoter does nothing unless the other two members answer and vote.
 func (i *instance) removeAbsentVoter(ctx context.Context, members []*membership.Member, states []peerState) error {
+	if len(i.member.config.Endpoints) != survivorStoreSize {
+		return nil
+	}
 	voters, runningCount := listVoters(members), 0
 	for _, state := range states {
 		if voter := findByAddress(voters, state.Address); voter != nil && uint64(voter.ID) == state.MemberID {
@@ -86,7 +93,7 @@ type survivorProof struct {
 // newSurvivorProof returns nil unless this instance and the member at the only one of exitedAddresses are the voters.
 func (i *instance) newSurvivorProof(voters []*membership.Member, exitedAddresses []string) *survivorProof {
 	self := findByAddress(voters, i.member.config.Address)
-	if len(voters) != 2 || len(exitedAddresses) != 1 || self == nil || self.ID != i.server.MemberID() {
+	if len(i.member.config.Endpoints) != survivorStoreSize || len(voters) != 2 || len(exitedAddresses) != 1 || self == nil || self.ID != i.server.MemberID() {
 		return nil
 	}
 	return &survivorProof{filepath.Base(i.directory), exitedAddresses[0], []uint64{uint64(voters[0].ID), uint64(voters[1].ID)}}
@@ -96,7 +103,7 @@ func (i *instance) newSurvivorProof(voters []*membership.Member, exitedAddresses
 // for that one's disk ends its proof, so the two never recover apart.
 func (w *waiter) planSurvivorRecovery(ctx context.Context, states []peerState) (recovery.Plan, error) {
 	proof := w.member.survivorProof.Load()
-	if proof == nil || findState(states, proof.otherAddress).Address == "" || len(states) <= len(w.member.config.Endpoints)/2 {
+	if proof == nil || findState(states, proof.otherAddress).Address == "" {
 		return recovery.Plan{}, errAbsentMembers
 	}
 	if err := w.updateDisks(ctx, states); err != nil {

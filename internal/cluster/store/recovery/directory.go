@@ -92,7 +92,7 @@ func ReadLog(directory string) (Log, error) {
 	origin := readOrigin(directory)
 	log := Log{
 		Position: getLastPosition(written.entries), VoterIDs: written.voterIDs, Identities: Identities{},
-		Clocks: origin.Clocks, IsDamaged: logErr != nil || databaseErr != nil,
+		MemberID: written.memberID, Clocks: origin.Clocks, IsDamaged: logErr != nil || databaseErr != nil,
 	}
 	log.Identities.addAll(written.identities)
 	if database != nil {

@@ -55,6 +55,8 @@ type Log struct {
 	Address, Name string
 	// Position is that of the last entry, or zero if no acknowledgement can depend on the directory.
 	Position Position
+	// MemberID is the identity that has written the log, or 0 if that is unknown.
+	MemberID uint64
 	// VoterIDs are the identities that vote at Position.
 	VoterIDs   []uint64
 	Identities Identities

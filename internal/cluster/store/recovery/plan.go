@@ -41,7 +41,7 @@ type Plan struct {
 	Sources []Log
 	// Superseded are the logs of other histories.
 	Superseded []Log
-	// IsComplete means that the members with Sources intersect every majority, or that there are no Sources.
+	// IsComplete means that the voters with Sources intersect every majority, or that there are no Sources.
 	IsComplete bool
 	// ExcludesRollback means that no quorum can have committed anything without a member whose disk is current.
 	ExcludesRollback bool
@@ -91,7 +91,11 @@ func NewPlan(disks []Disk) (Plan, error) {
 		}
 	}
 	slices.SortStableFunc(plan.Sources, func(left, right Log) int { return right.Position.Compare(left.Position) })
-	plan.IsComplete = intersectsEveryMajority(len(listAddresses(plan.Sources)), len(latest.VoterIDs))
+	// The log of a removed identity has no write from after its removal.
+	voterLogs := slices.DeleteFunc(slices.Clone(plan.Sources), func(log Log) bool {
+		return log.MemberID != 0 && !slices.Contains(latest.VoterIDs, log.MemberID)
+	})
+	plan.IsComplete = intersectsEveryMajority(len(listAddresses(voterLogs)), len(latest.VoterIDs))
 	plan.ExcludesRollback = plan.IsComplete && len(plan.Superseded) == 0 && excludesRollback(disks, plan.Sources, len(latest.VoterIDs))
 	return plan, nil
 }

@@ -52,3 +52,16 @@ func TestSurvivorContinuesOnlyFromItsLogOfTwoVoters(t *testing.T) {
 		}
 	}
 }
+
+// Two members of five were restarting when the other three lost their quorum, of whose disks one is left.
+func TestLogsOfRemovedVotersDoNotCompleteARecovery(t *testing.T) {
+	disks := newEqualDisks(3, 5, 3)
+	for index := range disks {
+		disks[index].Logs[0].MemberID = uint64(index + 1)
+	}
+	latest := &disks[2].Logs[0]
+	latest.VoterIDs, latest.Position.Index = []uint64{3, 4, 5}, 20
+	if plan, err := NewPlan(disks); err != nil || plan.IsComplete || plan.ExcludesRollback {
+		t.Errorf("plan %+v and error %v, expected an incomplete one", plan, err)
+	}
+}
