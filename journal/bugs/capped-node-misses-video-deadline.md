@@ -29,9 +29,21 @@ Meanwhile some client always got 16 packets in a row, so the term of delivery we
 
 In `sim`, with caps of 22, 28 and 30 Mbps, 12 violations became 0, and the last room moved after at most 3.7 s instead of 7.6 s.
 
-**Open.** Those three rejoins came 0.11 to 0.21 s late. Probably the loss showed only 1.5 s after the cap, and the video watermark trails the term by 1.2 s. A longer lag would cover that, and was not tried. No simulated run has shown it, so it has no test.
-A cap just under the traffic still needs two rounds.
+**Second fix.** Those three rejoins came 0.11 to 0.21 s late. The first guess was that the loss showed late. But every such tile was paused: the beacon stopped listing it then, so the client's
+watermark rose to the last frame that the node had sent, and the cap had dropped. For 3 s after a term of delivery starts, the beacon now also lists the paused tiles that are owed, and the client counts what it has decoded.
+
+In `load` on four cores, with three nodes, 36 rooms and a cap of 25 Mbps, on seeds 270110, 270111, 941 and 942:
+
+| | Misses for video | Affected members that rejoin |
+|---|---|---|
+| Before | 4, 2, 3, 2 | 51 to 76% |
+| After | 1, 0, 0, 0 | 80 to 89% |
+| After, on seeds 951 to 953 | 0, 0, 1 | 50 to 87% |
+
+The two that remain were 29 and 18 ms late, while the generator lagged by about 30 ms at p99. Those runs also had one rejoin for audio that was 2 ms late, and one window at 110.6% of a falling estimate. None of the four was traced.
+
+**Open.** A cap just under the traffic still needs two rounds, and an inconclusive round is followed by a pause of 5 s. In `sim` of that scenario, the first takeovers can leave such a cap, and the other rooms then stay for 7 to 12 s.
 
 **Cost.** A loss of 2 s on a node now moves its rooms, where it took 4 s.
 
-**Tests.** `TestCappedNodeLosesItsRoomsWithinTheDeadlineOfARejoin`, `TestOneRoundFindsOnlyALastingLossInSeveralRooms`.
+**Tests.** `TestCappedNodeLosesItsRoomsWithinTheDeadlineOfARejoin`, `TestOneRoundFindsOnlyALastingLossInSeveralRooms`, `TestBeaconListsAPausedTileOnlyAfterALossOfTheNode`.

@@ -33,4 +33,10 @@ A drain has the same cause. In three simulated drains of the rooms of `faults.ya
 Each had two from the old owner, 0.06 to 2.1 s before the move, and none from it during the overlap. Five of those six were for upgrades.
 A move that first waits 3 s without such requests was not built: `TestDrainWithoutStoreKeepsOverloadedStandbys` requires rooms to move within that time.
 
+A third look found nothing to remove. A new owner already sends no request for an upgrade in its first 3 s, so each excess request is one that a frozen tile needs. Sending the first only once the
+client is connected lowered the senders with over three from 258 to 210 of 2,467 members, the fallback stream's requests included, and gained nothing for the video gap.
+
+A drain's video gap has the same root: the new owner needs a keyframe. With 20 rooms of presenters it is 429 ms at p50 and 1,524 ms at p99. The longest was a screen on a collapsed uplink, and the wait for replays adds nothing to those figures.
+Only a handover of the frames' chain would keep it under a round trip, and that was not built.
+
 **Tests.** `TestKeyframeRequestIsNotRetriedBeforeASlowCamerasNextFrame` and `TestLostTailOfASlowCamerasFrameCausesNoKeyframeRequest`. `TestKeyframeRequestLimitHoldsAcrossATakeover` is an expected failure.

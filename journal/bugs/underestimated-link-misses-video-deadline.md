@@ -27,4 +27,12 @@ But the 17 violations above stay 17, and on links that swing independently betwe
 **Not tried.** The estimator could refuse a cut from a sample whose spacing follows the send times. `classifyDelay` tests that, but needs six gaps, and only holds the capacity at 420 kbps.
 Such a change affects the response to every real collapse.
 
-**Test.** `TestTakeoverKeepsTheVideoDeadlineOnUnderestimatedLinks` is the expected failure, with the spikes of 40 ms in place of the egress queue. `TestTakeoverKeepsTheVideoDeadlineOnFastLossyLinks` is its control without them.
+**Later.** The default client now has the fallback stream, whose tiles fit the lowered estimate, and passes 30 of 30 seeds. Without it, 10 of 20 fail. Two attempts, on those 20:
+
+| Attempt | Seeds that fail | Why it was not kept |
+|---|---|---|
+| The watermark awaits every tile while the estimator sees an external delay | 5 | It only changes some misses into rejoins |
+| The estimate's floor under an external delay is 1,200 kbps, not 420 | 0 | It would overload a slow link that is shared, for every client. That cost was not measured. |
+
+**Tests.** `TestTakeoverKeepsTheVideoDeadlineOnUnderestimatedLinksWithoutFallback` is the expected failure, with the spikes of 40 ms in place of the egress queue. Its controls are
+`TestTakeoverKeepsTheVideoDeadlineOnUnderestimatedLinks`, with the default client, and `TestTakeoverKeepsTheVideoDeadlineOnFastLossyLinks`, without spikes.
