@@ -52,17 +52,25 @@ type downlink struct {
 	transmit.Link
 }
 
+// A takeover adds about takeoverBytes to a client's link: the checks of both standbys, and the audio of both owners.
+// A saturated link has windowSlack of each pacer.Window to spare, and video waits for the remainder.
+const (
+	takeoverBytes = 9000
+	windowSlack   = 90 * time.Millisecond
+)
+
 func (d *downlink) initialize(r *Receiver, replica *connection.Replica) {
 	d.receiver = r
 	d.Initialize(&r.State, r.output, replica, func() { r.engine.ready.addAndSchedule(r) })
 	if replica != nil {
 		if replica.IsDownlinkSaturated && !r.room.HasPreviousOwnerExited {
-			d.overlapDuration = connection.InputTimeout
+			d.overlapDuration = connection.InputTimeout + max(d.Estimator.GetEstimate().GetDuration(takeoverBytes)-windowSlack, 0)
 		}
 		if d.IsLossy() {
 			d.upgradeTime = r.TakeoverTime.Add(takeoverUpgradeDelay)
 		}
 	}
+	d.ForeignBitrate = r.getForeignBitrate(r.engine.Loop.Now())
 	d.UpdateEstimate()
 	d.updateBatching()
 }
@@ -108,6 +116,7 @@ func (d *downlink) handleFeedback(body []byte) {
 func (d *downlink) handleTick(now eventloop.Time) {
 	d.UpdateEstimate()
 	d.updateBatching()
+	d.ForeignBitrate = d.receiver.getForeignBitrate(now)
 	if d.IsSilent(now) {
 		d.History.ExpireBefore(now.Add(-feedbackTimeout - d.Estimator.GetMinRTT()))
 	}

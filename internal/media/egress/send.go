@@ -31,6 +31,9 @@ const (
 // maxTakeoverDelay covers the grant of a standby that hears no owner, and the nomination of its clients.
 const maxTakeoverDelay = 4500 * time.Millisecond
 
+// partitionedNodesBitrate covers the beacons and checks of a previous owner, and the path probes of that node and its standby.
+const partitionedNodesBitrate = 80 * bwe.Kbps
+
 // SendPackets sends what is due of the fallback streams, then their parity, and then of the sharp ones.
 // Audio does not pass through it and is never delayed.
 func (d *downlink) sendPackets() {
@@ -161,7 +164,20 @@ func (d *downlink) isStarved() bool {
 // mayHaveNewOwner reports whether the client has stopped sending just after a standby or the cluster fell silent.
 // At other times its silence is taken for lost feedback, which must not stall its video.
 func (r *Receiver) mayHaveNewOwner(now eventloop.Time) bool {
-	return now.Sub(r.Presence.InputTime) > connection.InputTimeout && slices.ContainsFunc(r.room.Ownership, func(term beacon.Term) bool {
+	return now.Sub(r.Presence.InputTime) > connection.InputTimeout && r.room.hasLostContact(now)
+}
+
+// hasLostContact reports whether a standby or the cluster has fallen silent within maxTakeoverDelay.
+func (r *Room) hasLostContact(now eventloop.Time) bool {
+	return slices.ContainsFunc(r.Ownership, func(term beacon.Term) bool {
 		return term.End < now.Add(-beacon.MaxProofGap) && term.End > now.Add(-maxTakeoverDelay)
 	})
+}
+
+// getForeignBitrate returns the bitrate that nodes beyond a partition may send to the client, which this node cannot measure.
+func (r *Receiver) getForeignBitrate(now eventloop.Time) bwe.Bitrate {
+	if r.room.hasLostContact(now) || r.TakeoverTime != 0 && !r.room.HasPreviousOwnerExited && now.Sub(r.TakeoverTime) < maxTakeoverDelay {
+		return partitionedNodesBitrate
+	}
+	return 0
 }

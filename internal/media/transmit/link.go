@@ -69,8 +69,9 @@ type Link struct {
 	VideoCost bwe.Bitrate
 
 	Output Output
-	// Fill is a leaky bucket at fillShare of the estimate.
-	Fill pacer.Pacer
+	// Fill is a leaky bucket at fillShare of the estimate, less ForeignBitrate, which other nodes may send to the client.
+	Fill           pacer.Pacer
+	ForeignBitrate bwe.Bitrate
 	// Timer sends the packets that are due.
 	Timer eventloop.Timer
 	// reportedEstimate is lower from the first sign of a collapse, as the sending rate is. The layers wait for a sample.
@@ -206,7 +207,7 @@ func (l *Link) chargeBudget(now eventloop.Time, size int) {
 	}
 	l.Pacer.Charge(now, size, pacingRate)
 	if l.Fill.GetBacklog(now) < maxFillDebt {
-		l.Fill.Charge(now.Add(-maxFillCredit), size, l.Estimate.Scale(fillShare))
+		l.Fill.Charge(now.Add(-maxFillCredit), size, max(l.Estimate.Scale(fillShare)-l.ForeignBitrate, l.Estimate/2))
 	}
 	l.Limiter.Charge(now, size)
 	l.Estimator.HandleSent(now, size)

@@ -74,7 +74,8 @@ func (n *nodeTraffic) addPacket(packet *linkPacket, header *rtp.Header) {
 	if bwe.Bitrate(estimate)*profile.EstimateUnit < minEstimate {
 		n.rejectEstimate(packet.at, fmt.Sprintf("an estimate of %d kbps, which does not cover one audio stream", estimate))
 	}
-	recorder.getSample(packet.at).EstimateKbps = estimate
+	sample := recorder.getSample(packet.at)
+	sample.EstimateKbps, sample.MaxEstimateKbps = estimate, max(sample.MaxEstimateKbps, estimate)
 	n.window.addStamped(packet.at, packet.ipSize, estimate, binary.BigEndian.Uint16(extension[2:]))
 }
 

@@ -13,7 +13,7 @@ func (r *Run) CheckTotalBitrate(verdict *Verdict) {
 			var byteCount uint32
 			var estimateKbps uint16
 			for _, sample := range samples[start : start+sampleCount] {
-				estimateKbps = max(estimateKbps, sample.EstimateKbps)
+				estimateKbps = max(estimateKbps, sample.MaxEstimateKbps)
 				for _, count := range sample.Bytes {
 					byteCount += count
 				}

@@ -212,6 +212,9 @@ func (a *Agent) HandleResponse(source Endpoint, response Message) bool {
 		if p.check.isNomination && p == a.preferred {
 			p.isNominated, p.nominationTime, a.selected = true, p.lastResponseTime, p
 		}
+		if now := p.lastResponseTime; now < p.check.urgentUntil {
+			p.urgentRoundTrip, p.renewalUntil = now.Sub(p.check.startTime), now.Add(urgentPeriod)
+		}
 		p.check = check{}
 	}
 	a.updatePairs()

@@ -67,3 +67,25 @@ func TestRepeatedChecksOfAVanishedClientSlowDown(t *testing.T) {
 		}
 	}
 }
+
+func TestStandbyRepeatsARenewedCheckOnlyWhenItsResponseIsOverdue(t *testing.T) {
+	f := newFixture(t, firstGeneration)
+	f.extraDelay = 150*time.Millisecond - testRoundTrip
+	f.sendRequest(firstAddress, firstGeneration)
+	f.loop.RunFor(time.Second)
+	countChecks := func(duration time.Duration) int {
+		f.checkCount = 0
+		f.agent.CheckNow()
+		f.loop.RunFor(duration)
+		return f.checkCount
+	}
+	actual := []int{countChecks(500 * time.Millisecond), countChecks(500 * time.Millisecond)}
+	f.isUnreachable[firstAddress] = true
+	actual = append(actual, countChecks(200*time.Millisecond))
+	f.isUnreachable[firstAddress] = false
+	f.loop.RunFor(1500 * time.Millisecond)
+	actual = append(actual, countChecks(500*time.Millisecond))
+	if expected := []int{8, 1, 2, 8}; !slices.Equal(expected, actual) {
+		t.Errorf("requests of a first check, a renewal, a lost renewal and a check after a pause: expected %v, actual %v", expected, actual)
+	}
+}

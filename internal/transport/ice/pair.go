@@ -55,6 +55,10 @@ type pair struct {
 	lastRequestTime  eventloop.Time
 	lastResponseTime eventloop.Time
 	check            check
+	// The latest urgent check was answered after urgentRoundTrip. Until renewalUntil a standby repeats a further one only
+	// when its response is overdue: the owner's media may use the client's whole estimate, and no limiter counts these checks.
+	urgentRoundTrip time.Duration
+	renewalUntil    eventloop.Time
 	// answeredID is that of the last completed check.
 	answeredID TransactionID
 	// checkBudget and backoffInterval limit the checks until the address has answered one.
@@ -79,6 +83,8 @@ func (c *check) isAnsweredBy(id TransactionID, isPairValid bool) bool {
 
 func (p *pair) getRetryInterval(now eventloop.Time, isOwner bool) time.Duration {
 	switch c := &p.check; {
+	case now < c.urgentUntil && !isOwner && now < p.renewalUntil:
+		return min(p.urgentRoundTrip+urgentRetryInterval, silentStandbyRetryInterval)
 	case now < c.urgentUntil && now.Sub(max(c.startTime, p.lastReceiveTime)) < urgentSilence:
 		return urgentRetryInterval
 	case now < c.urgentUntil && isOwner:

@@ -1,4 +1,4 @@
-# In a partition, the old and the new owner together send 111% of the estimate.
+# In a partition, the repeated checks of two standbys took a slow link to 111% of the estimate.
 seed: 1
 duration: 33s
 cluster: {sfu_nodes: 5, zones: 2, node_max_participants: 0}
