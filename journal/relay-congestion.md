@@ -11,7 +11,7 @@ The sending bridge has two budgets for each peer, and withholds layers from the 
 | Budget | Source | What yields |
 |---|---|---|
 | The egress limit | The node's max-min division. A peer counts as one receiver for each track with an upper layer, but as no more than its viewers. | Upper layers |
-| The path | 85% of the delivered bitrate, after two intervals of 200 ms with a growing queue or over 10% loss. It grows by 20% a second after a hold of 3 s, which doubles up to 30 s. | Upper layers. After a queue, also the cameras' lowest, whose tiles then show the fallback stream. |
+| The path | 85% of the delivered bitrate, after two intervals of 200 ms with a growing queue or over 10% loss. After a first congestion it grows fourfold a second. After a further one it grows by 20%, after a hold that doubles from 3 to 30 s. | Upper layers. After 2 s of a long or overflowing queue, also the cameras' lowest, whose tiles then show the fallback stream. |
 
 | Option | Verdict |
 |---|---|
@@ -37,10 +37,15 @@ Four cameras with a demand of 9.6 Mbps cross a drop-tail bottleneck at a round t
 | 10% random loss | 16.0 | 1.9 | 0% | 0.8% | 100% | 100% |
 | 25% random loss | 24.3 | 2.8 | 0% | 0% | 100% | 100% |
 
-With fallback streams, the viewers behind 0.8 Mbps stall for 2.5%.
+That table is of the first version. With the changes below, and viewers who take the fallback stream, the same rows stall for 1.1, 1.1, 4.2, 1.5, 18 and 3.1%, and keep over 99% of the audio.
+Behind 0.7 Mbps with a buffer of 5 ms, they stall for 97% and lose 5% of it.
 
 ## What went wrong
 
+- An independent tester (a model) lengthened a route by 40 ms at 3% random loss, on processes. That counted as a full queue, each interval lowered the estimate to 85% of what was still sent, and all cameras stopped for 27 s.
+  A steady delay now needs over 10% loss, and becomes the new base once half the bitrate has not changed it. The gap is 0.2 s.
+- The same tester capped the path for 2 s, and had no video for 12.5 s, against 2.2 s without any control. Faster growth after a first congestion gave 4.8 s. Keeping the lowest layers for the first 2 s gave 2.4 s.
+  A path that cannot carry even those now damages audio for that much longer.
 - A queue first needed 30 ms of delay. Behind a buffer of 20 ms the relay then kept its parity, sent 6.9 Mbps into 1.5, and stalled for 97%. With heavy loss, 10 ms now suffice.
 - Limiting the repairs at any congestion stalled 8% at 25% random loss, and still lost 90% of the audio behind a policer. Repairs are now limited only after a queue, and a loss of over 45% counts as one.
 - The part of the egress that no share limits was first the measured total less the granted upper layers. The total lags, so each cut lowered everyone's share for seconds, and the relay used 0.8 of 3 Mbps.
@@ -49,7 +54,7 @@ With fallback streams, the viewers behind 0.8 Mbps stall for 2.5%.
 ## Cost
 
 - A random loss of 10% or more between two nodes now lowers their video to the lowest layer. Before, parity repaired it.
-- Each change to a lower layer freezes a tile until its keyframe. The probes of a lasting bottleneck therefore stall 1 to 2% of the time, and the upper layers return up to 38 s after its end.
+- Each change to a lower layer freezes a tile until its keyframe. The probes of a lasting bottleneck therefore stall 1 to 4% of the time, and the upper layers return up to 38 s after its end.
 - The relay has no pacer, so it uses only a quarter to a third of a link with a buffer of 5 ms.
 - The lowest layers are sent even beyond the egress limit, and a VP9 stream with spatial layers counts as one.
 - Each room's section estimates the path by itself. Their fairness to each other and to TCP is not measured.

@@ -8,4 +8,6 @@
 
 **Fix.** Each peer gets [only the layers that fit](../relay-congestion.md). The same owner now sends 5.5 Mbps to other nodes and 15.8 to its members, and all see 25 frames a second.
 
+**Regression.** The first version stopped all cameras for 27 s after a route became longer, and for 12.5 s after a fault of 2 s. Both are fixed, and described there.
+
 **Tests.** `TestRelayLeavesANodesOwnMembersTheirShareOfItsEgress` in `internal/testbed/sim`, and `relay_congestion_test.go` in `internal/media/forwarder`.

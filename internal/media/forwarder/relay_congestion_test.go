@@ -127,7 +127,7 @@ func TestLongerRouteOrAShortOutageOfTheRelayWithholdsNoLayer(t *testing.T) {
 	call, viewers := newRelayedCall(t, 2)
 	call.regionLoss = 1
 	call.loop.RunFor(400 * time.Millisecond)
-	call.regionLoss, call.bottleneck.extraDelay = 0.01, 60*time.Millisecond
+	call.regionLoss, call.bottleneck.extraDelay = 0.03, 60*time.Millisecond
 	for range 8 {
 		if bitrate := call.measureTraffic(time.Second)[0][1]; bitrate < 4*bwe.Mbps {
 			t.Fatalf("expected every layer of both cameras, actual %d kbps", bitrate/bwe.Kbps)
@@ -183,5 +183,37 @@ func TestScreenThatStopsWhileItsUpperLayerIsWithheldShowsItsLastPicture(t *testi
 		screen.isIdle = false
 		call.loop.RunFor(8 * time.Second)
 		viewer.expectLayer(time.Second, 1, screenFrameRate-1)
+	}
+}
+
+func TestVideoReturnsSoonAfterABriefFaultOfTheRelay(t *testing.T) {
+	t.Parallel()
+	for name, startFault := range map[string]func(*sectionCall){
+		"cap": func(c *sectionCall) {
+			c.bottleneck = bottleneck{bitrate: 100 * bwe.Kbps, maxQueueDelay: 200 * time.Millisecond}
+		},
+		"loss": func(c *sectionCall) { c.regionLoss = 0.5 },
+	} {
+		call := newSectionCall(t, "a", "b")
+		viewers := []*testClient{call.addViewer(1, call.addCamera(0), 360), call.addViewer(1, call.addCamera(0), 360)}
+		call.loop.RunFor(8 * time.Second)
+		startFault(call)
+		call.loop.RunFor(2 * time.Second)
+		call.bottleneck, call.regionLoss = bottleneck{}, 0
+		if stallShares := measureStall(call, viewers, 10*time.Second); slices.Max(stallShares) > 0.15 {
+			t.Errorf("%s: expected stalls of at most 1.5 of the 10 s after the fault, actual shares %.2f", name, stallShares)
+		}
+	}
+}
+
+func TestLongerRouteWithHeavyRandomLossKeepsTheLowestLayers(t *testing.T) {
+	t.Parallel()
+	call, viewers := newRelayedCall(t, 2)
+	call.regionLoss, call.bottleneck.extraDelay = 0.2, 40*time.Millisecond
+	call.loop.RunFor(5 * time.Second)
+	for _, viewer := range viewers {
+		if count := len(viewer.collectPictures(5 * time.Second)); count < 100 {
+			t.Errorf("sharp pictures in 5 s: expected at least 100, actual %d", count)
+		}
 	}
 }

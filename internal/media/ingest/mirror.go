@@ -80,6 +80,10 @@ func (s *SenderState) LimitLayers(cameraCount, screenCount int) *SenderState {
 	}
 	limited := *s
 	limited.encodings.Camera, limited.encodings.Screen = limitEncodings(s.encodings.Camera, cameraCount), limitEncodings(s.encodings.Screen, screenCount)
+	if cameraCount == 0 {
+		// Its tiles then ask for the fallback stream at once.
+		limited.steadiness.isConfirmed, limited.steadiness.queueTime = true, s.copyTime
+	}
 	return &limited
 }
 

@@ -15,15 +15,15 @@ import (
 )
 
 // A peer gets only the layers that fit its path, and its share of the node's egress limit. Audio, fallback streams and
-// a screen's lowest layer always pass. A camera's lowest layer yields only to a queue on the path.
+// a screen's lowest layer always pass. A camera's lowest layer yields only to a long or overflowing queue.
 // journal/relay-congestion.md has the measurements.
 
 const (
 	allocationInterval = 200 * time.Millisecond
 	// meterMemory averages a keyframe out of a bitrate. A camera's layer has stopped after meterTimeout without a packet.
 	meterMemory, meterTimeout = 2 * time.Second, time.Second
-	// Stopping a layer freezes its tiles until a keyframe. So a withheld one returns only after withholdTime, and if it
-	// fits grantShare of the budget.
+	// Stopping a layer freezes its tiles until a keyframe. So a withheld one returns only if it fits grantShare of the
+	// budget, and an upper one only after withholdTime.
 	withholdTime = 3 * time.Second
 	grantShare   = 0.8
 	// minScreenCost reserves part of the next change of an idle screen's upper layer.
@@ -217,7 +217,7 @@ func (b *Bridge) fitLayers(p *peer, candidates []layerCandidate) {
 		}
 		isExempt := upperCost == 0 && (c.isScreen() || !limit.IsCertain)
 		isFitting := usage+c.cost <= pathBudget.Scale(share) && upperUsage+upperCost <= upperBudget.Scale(share) &&
-			(c.isGranted() || now >= c.feed.grantTime)
+			(c.isGranted() || upperCost == 0 || now >= c.feed.grantTime)
 		switch {
 		case blocked[c.feed]:
 		case isExempt || isFitting:
@@ -225,7 +225,7 @@ func (b *Bridge) fitLayers(p *peer, candidates []layerCandidate) {
 			c.feed.withheldCount = min(c.feed.withheldCount, allocator.LayerCount-1-c.layer)
 			c.feed.stoppedCount = min(c.feed.stoppedCount, c.feed.withheldCount)
 		default:
-			if c.isGranted() && !c.isIdle {
+			if c.isGranted() && upperCost > 0 && !c.isIdle {
 				c.feed.grantTime = now.Add(withholdTime)
 			}
 			blocked[c.feed], c.feed.withheldCount = true, allocator.LayerCount-c.layer

@@ -56,7 +56,7 @@ type trackFeed struct {
 	layerEndTimes [allocator.LayerCount]eventloop.Time
 	// keyframeTime is when a keyframe was last sent.
 	keyframeTime eventloop.Time
-	// withheldCount is the number of layers, from the highest, that do not fit. None of them is sent before grantTime.
+	// withheldCount is the number of layers, from the highest, that do not fit. No upper one is sent before grantTime.
 	// stoppedCount of them have lost a packet. Until then an idle screen keeps its picture.
 	withheldCount, stoppedCount int
 	grantTime                   eventloop.Time

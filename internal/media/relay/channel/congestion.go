@@ -14,10 +14,10 @@ const (
 	minInterval, maxInterval = 200 * time.Millisecond, 600 * time.Millisecond
 	minIntervalCount         = 40
 	// A queue is a delay of minQueueDelay over the lowest of the last one to two baseDelayPeriod. It must also grow by
-	// minQueueGrowth in each interval or lose minQueueLoss, since a longer route does neither.
-	minQueueDelay, minQueueGrowth = 30 * time.Millisecond, 2 * time.Millisecond
+	// minQueueGrowth in each interval, since a longer route does not. From severeQueueDelay it endangers audio.
+	minQueueDelay, minQueueGrowth = 30 * time.Millisecond, 4 * time.Millisecond
+	severeQueueDelay              = 150 * time.Millisecond
 	baseDelayPeriod               = 15 * time.Second
-	minQueueLoss                  = 0.02
 	// Without a queue, congestion is a loss of minCongestionLoss in minGapCount bursts. Parity repairs a lower one.
 	// With such a loss, minShallowDelay shows the queue of a small buffer. minPolicerLoss counts as a queue by itself.
 	minPolicerLoss                 = 0.45
@@ -25,9 +25,14 @@ const (
 	minShallowDelay                = 10 * time.Millisecond
 	// The estimate falls to decreaseFactor of the delivered bitrate, which drains the queue.
 	decreaseFactor = 0.85
-	// After a hold it grows by increaseFactor a second. The hold doubles if that causes congestion again.
-	increaseFactor           = 1.2
-	minHoldTime, maxHoldTime = 3 * time.Second, 30 * time.Second
+	// The first congestion may be a brief fault, so after firstHoldTime the estimate grows by firstIncreaseFactor a second.
+	// After one within recurrenceTime it grows by increaseFactor, and its hold doubles each time.
+	firstHoldTime, firstIncreaseFactor = 500 * time.Millisecond, 4
+	recurrenceTime                     = 10 * time.Second
+	increaseFactor                     = 1.2
+	minHoldTime, maxHoldTime           = 3 * time.Second, 30 * time.Second
+	// A Limit is certain after minSevereDuration of such a queue. A brief fault ends sooner, as does an excess of upper layers.
+	minSevereDuration = 2 * time.Second
 	// maxEstimate ends the limit.
 	maxEstimate = 1000 * bwe.Mbps
 	// queueMemory is how long a loss counts as that of a queue, which further repair traffic would lengthen.
@@ -46,7 +51,7 @@ type deliveryCounts struct {
 type Limit struct {
 	// Bitrate is 0 while no limit is known.
 	Bitrate bwe.Bitrate
-	// IsCertain means that a queue has shown it. A loss alone may not depend on the bitrate.
+	// IsCertain means that a lasting queue, which is long or overflows, has shown it. A loss alone may not depend on the bitrate.
 	IsCertain bool
 }
 
@@ -58,14 +63,17 @@ type congestionEstimator struct {
 	startTime   eventloop.Time
 	minDelay    time.Duration
 	// previousDelay and previousBitrate are those of the previous interval, and the flags its results.
-	previousDelay          time.Duration
-	previousBitrate        bwe.Bitrate
-	wasCongested, hadQueue bool
+	previousDelay           time.Duration
+	previousBitrate         bwe.Bitrate
+	wasCongested, wasSevere bool
+	// peakBitrate and peakDelay are from the first decrease of the present run of congested intervals, or 0.
+	peakBitrate bwe.Bitrate
+	peakDelay   time.Duration
 	// baseDelays are the lowest of the period that began at baseTime, and of the previous one.
 	baseDelays [2]time.Duration
 	baseTime   eventloop.Time
 
-	holdTime                  time.Duration
+	holdTime, severeDuration  time.Duration
 	congestionTime, queueTime eventloop.Time
 }
 
@@ -97,34 +105,57 @@ func (e *congestionEstimator) finishInterval(now eventloop.Time, duration time.D
 	bitrate := bwe.ComputeBitrate(int(counts.byteCount-start.byteCount), duration)
 	queueDelay := e.minDelay - min(e.baseDelays[0], e.baseDelays[1])
 	isLossy := lossRate > minCongestionLoss && counts.gapCount-start.gapCount >= minGapCount
-	hasQueue := queueDelay > minQueueDelay && (e.minDelay-e.previousDelay > minQueueGrowth || lossRate > minQueueLoss) ||
-		isLossy && (queueDelay > minShallowDelay || lossRate > minPolicerLoss)
-	isCongested := hasQueue || isLossy
-	// One interval may be an outage, or a keyframe.
-	if isCongested && e.wasCongested {
-		e.lowerLimit(now, max(bitrate, e.previousBitrate).Scale(decreaseFactor), hasQueue && e.hadQueue)
-	} else if !isCongested && now.Sub(e.congestionTime) > e.holdTime {
-		if e.limit.Bitrate = e.limit.Bitrate.Scale(math.Pow(increaseFactor, min(duration, maxInterval).Seconds())); e.limit.Bitrate > maxEstimate {
-			e.limit = Limit{}
+	isGrowing := queueDelay > minQueueDelay && e.minDelay-e.previousDelay > minQueueGrowth
+	isCongested := isGrowing || isLossy
+	isSevere := isGrowing && queueDelay > severeQueueDelay || isLossy && (queueDelay > minShallowDelay || lossRate > minPolicerLoss)
+	switch {
+	case !isCongested:
+		if e.peakBitrate = 0; e.holdTime == firstHoldTime && e.limit.Bitrate != 0 && queueDelay < minShallowDelay {
+			e.limit.Bitrate = max(e.limit.Bitrate, bitrate)
 		}
+		e.raiseLimit(now, min(duration, maxInterval))
+	case !e.wasCongested:
+		// One interval may be an outage, or a keyframe.
+	case bitrate < e.peakBitrate/2 && (e.minDelay-e.peakDelay).Abs() < minShallowDelay && lossRate < minPolicerLoss:
+		// Half the bitrate has changed neither the delay nor the loss, so they are those of a longer route.
+		e.baseDelays, e.limit.IsCertain, e.queueTime = [2]time.Duration{e.minDelay, e.minDelay}, false, 0
+	default:
+		if e.peakBitrate == 0 {
+			e.peakBitrate, e.peakDelay = bitrate, e.minDelay
+		}
+		e.lowerLimit(now, max(bitrate, e.previousBitrate).Scale(decreaseFactor))
+		if isSevere && e.wasSevere {
+			e.queueTime, e.severeDuration = now, e.severeDuration+min(duration, maxInterval)
+		}
+		e.limit.IsCertain = e.hasRecentQueue(now) && e.severeDuration >= minSevereDuration
 	}
-	e.previousDelay, e.previousBitrate, e.wasCongested, e.hadQueue = e.minDelay, bitrate, isCongested, hasQueue
+	e.previousDelay, e.previousBitrate, e.wasCongested, e.wasSevere = e.minDelay, bitrate, isCongested, isSevere
 }
 
-func (e *congestionEstimator) lowerLimit(now eventloop.Time, bitrate bwe.Bitrate, hasQueue bool) {
-	switch age := now.Sub(e.congestionTime); {
-	case age > e.holdTime+maxHoldTime:
-		e.holdTime = minHoldTime
-	case age > e.holdTime:
-		e.holdTime = min(2*e.holdTime, maxHoldTime)
+func (e *congestionEstimator) raiseLimit(now eventloop.Time, duration time.Duration) {
+	if now.Sub(e.congestionTime) <= e.holdTime {
+		return
 	}
-	if e.congestionTime = now; hasQueue {
-		e.queueTime = now
+	factor := increaseFactor
+	if e.holdTime == firstHoldTime {
+		factor = firstIncreaseFactor
+	}
+	if e.limit.Bitrate = e.limit.Bitrate.Scale(math.Pow(factor, duration.Seconds())); e.limit.Bitrate > maxEstimate {
+		e.limit = Limit{}
+	}
+}
+
+func (e *congestionEstimator) lowerLimit(now eventloop.Time, bitrate bwe.Bitrate) {
+	switch age := now.Sub(e.congestionTime); {
+	case age > e.holdTime+maxHoldTime || e.limit.Bitrate == 0 && age > recurrenceTime:
+		e.holdTime, e.severeDuration = firstHoldTime, 0
+	case age > max(e.holdTime, 2*maxInterval):
+		e.holdTime = min(max(2*e.holdTime, minHoldTime), maxHoldTime)
 	}
 	if e.limit.Bitrate != 0 {
 		bitrate = min(bitrate, e.limit.Bitrate)
 	}
-	e.limit = Limit{max(bitrate, bwe.MinEstimate), e.hasRecentQueue(now)}
+	e.limit.Bitrate, e.congestionTime = max(bitrate, bwe.MinEstimate), now
 }
 
 func (e *congestionEstimator) hasRecentQueue(now eventloop.Time) bool {
