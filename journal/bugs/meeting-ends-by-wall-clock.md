@@ -13,3 +13,5 @@
 **Cost.** With a wrong clock, a meeting can still end up to about 50 s early or late. One that was empty at a stop of the whole cluster continues after the start, for the rest of its 2 minutes. For a leave from before a loss of the store, or from an earlier release, only the wall clocks count. `GET members` of an empty room with a state takes one more read.
 
 **Tests.** `meeting_age_test.go` in `internal/sfu/moderation`.
+
+**A regression of this fix,** found by an independent tester (a model). A node that had been cut off from the store for 170 s dated a leave by its last reading. The gateways had advanced the clock since, so the meeting ended 10 s after that leave. A leave now also stores how stale its reading may be, which only widens the bound. `TestPartitionOfTheNodesFromTheStoreDoesNotEndAMeeting` shows it.

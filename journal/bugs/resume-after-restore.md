@@ -12,3 +12,5 @@
 Passing the restore's time on to the next generation was rejected: a process that has just started can create that generation, and knows no earlier one. A room that nobody has claimed since the restore has no mark, if a rollback then starts a generation.
 
 **Tests.** `earlier_tokens_test.go` in `internal/sfu/control`.
+
+An independent tester (a model) then lost the store between a room's claim and the write of that mark, in 5 of 15 restores. The claim itself now has the mark (`TestClaimOfARestoredRoomMarksItsMembers`).

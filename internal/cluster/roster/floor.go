@@ -119,6 +119,10 @@ func (h *Header) SkipUsedNumbers(evidence Evidence, wallTime time.Time) {
 	floor := known
 	if h.Floors.Backup.Version > floor.Version {
 		floor = floor.Merge(h.Floors.Backup)
+		if h.MemberCount > 0 {
+			// The mark commits with the claim, so that no copy of the room lacks it.
+			h.LastBackupID = protocol.MemberID(h.Version)
+		}
 	}
 	if h.Floors.Lost.Version > floor.Version && !h.IsStored() {
 		floor = floor.Merge(h.Floors.Lost)

@@ -90,7 +90,7 @@ func (w *Writer) StageMeetingEnd(version uint64) {
 
 // GetAge returns the time from a leave to now, at which the store's clock has reading. That clock is too coarse by itself.
 func (c *Change) GetAge(now eventloop.WallTime, reading storeclock.Reading) time.Duration {
-	return reading.BoundAge(c.ClockReading, now.ToStandard().Sub(c.Time.ToStandard()))
+	return reading.BoundAge(c.ClockReading, time.Duration(c.ClockLagSeconds)*time.Second, now.ToStandard().Sub(c.Time.ToStandard()))
 }
 
 // FindIdentityLeave returns the latest leave of identity in the log, or nil.

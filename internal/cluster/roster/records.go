@@ -182,6 +182,8 @@ type Change struct {
 	Time eventloop.WallTime `json:"time"`
 	// ClockReading, in a leave, is the owner's at that time.
 	ClockReading storeclock.Reading `json:"clock,omitzero"`
+	// ClockLagSeconds is how much more than usual ClockReading may lag.
+	ClockLagSeconds uint32 `json:"clockLag,omitzero"`
 	// LogTime is that of the header with which it was committed. An older program writes none, and Time stands in for it.
 	LogTime eventloop.Time `json:"logTime,omitzero"`
 	// LastDataIndex, in a leave, is that of the last data message for the member. It outlasts the messages.

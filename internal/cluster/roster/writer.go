@@ -114,7 +114,10 @@ func (w *Writer) StageUpdate(record Record) {
 // StageLeave removes a member, if it is in Staged.
 func (w *Writer) StageLeave(id protocol.MemberID, reason protocol.LeaveReason) {
 	if record := w.Staged.GetMember(id); record != nil {
-		w.stageChange(Change{Kind: protocol.ChangeLeave, Record: *record, Reason: reason, ClockReading: w.Clock.GetReading()})
+		w.stageChange(Change{
+			Kind: protocol.ChangeLeave, Record: *record, Reason: reason,
+			ClockReading: w.Clock.GetReading(), ClockLagSeconds: uint32(w.Clock.GetExcessLag().Seconds()),
+		})
 	}
 }
 

@@ -56,6 +56,14 @@ func (r *Reader) HandleLoss() { r.lowerBound, r.reading, r.lossCount = 0, 0, r.l
 // GetReading returns the result of the latest read.
 func (r *Reader) GetReading() Reading { return r.reading }
 
+// GetExcessLag returns by how much more than usual GetReading may lag, as it does while the store is unreachable.
+func (r *Reader) GetExcessLag() time.Duration {
+	if r.reading == 0 {
+		return 0
+	}
+	return max(r.loop.Now().Sub(r.requestTime)-readInterval, 0)
+}
+
 // GetLowerBound returns a time that the clock has reached. A record has expired if its expiry is not above it.
 func (r *Reader) GetLowerBound() Time { return r.lowerBound }
 

@@ -14,11 +14,11 @@ func NewReading(storedTime Time) Reading { return Reading(storedTime) + 1 }
 
 // BoundAge returns the value nearest to age that the clock permits as the time from earlier to r. So the result excludes
 // an outage of the store, and the skew of the wall clocks that have measured age. Without both Readings, or after the
-// clock was set back, it is age.
-func (r Reading) BoundAge(earlier Reading, age time.Duration) time.Duration {
+// clock was set back, it is age. excessLag is Reader.GetExcessLag at the earlier one.
+func (r Reading) BoundAge(earlier Reading, excessLag, age time.Duration) time.Duration {
 	if earlier == 0 || r < earlier {
 		return age
 	}
 	elapsed := time.Duration(r-earlier) * time.Millisecond
-	return min(max(age, elapsed-maxReadingError), elapsed+maxReadingError)
+	return min(max(age, elapsed-excessLag-maxReadingError), elapsed+maxReadingError)
 }

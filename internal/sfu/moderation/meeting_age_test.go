@@ -27,6 +27,27 @@ func TestOutageOfTheStoreDoesNotEndAMeeting(t *testing.T) {
 	checkEqual(t, "the join after the timeout", "admitted", m.describeNewcomersJoin())
 }
 
+func TestPartitionOfTheNodesFromTheStoreDoesNotEndAMeeting(t *testing.T) {
+	t.Parallel()
+	m := startMeeting(t, 0, 0)
+	m.runHostCommands(command{Action: protocol.ActionLock})
+	for _, node := range m.Nodes {
+		node.IsStoreBlocked = true
+	}
+	m.Loop.RunFor(roster.MeetingTimeout + time.Minute)
+	m.host.Leave()
+	m.Loop.RunFor(500 * time.Millisecond)
+	for _, node := range m.Nodes {
+		node.IsStoreBlocked = false
+	}
+	m.WaitUntil(15*time.Second, "the host has left", func() bool { return m.host.HasLeft })
+	m.Loop.RunFor(10 * time.Second)
+	checkEqual(t, "IsLocked", true, m.readRoomState().IsLocked)
+	checkEqual(t, "the join after the partition", "room-locked", m.describeNewcomersJoin())
+	m.Loop.RunFor(roster.MeetingTimeout)
+	checkEqual(t, "the join after the timeout", "admitted", m.describeNewcomersJoin())
+}
+
 func TestSkewOfAClockMovesTheEndOfAMeetingByUnderAMinute(t *testing.T) {
 	t.Parallel()
 	// Each pair is the offset of the nodes' clocks before and after the leave.
