@@ -212,6 +212,8 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [Tests that changed with the admission check](replaced-tests-admission.md)
 - [Replaced tests: data messages and the room's history](replaced-tests-data.md)
 - [Replaced tests of the recorder](replaced-tests-recording.md)
+- [Tests that changed with the meeting page](replaced-tests-meeting-page.md)
+- [The false alarms of the black-box check](replaced-tests-black-box.md)
 - [Replaced tests: needless rejoins, and the mesh version](replaced-tests-rejoin.md)
 - [Tests replaced with the checker's handling of delayed packets](replaced-tests-scale.md)
 - [Tests replaced with the verification of successors](replaced-tests-standbys.md)

@@ -20,6 +20,8 @@ type tileProgress struct {
 	previousTime eventloop.Time
 	// IsKeyframe is that of the frame at sentTime.
 	isKeyframe bool
+	// lateStart and lateEnd bound the capture times of the latest frames that were sent in time, and awaited a repair for too long.
+	lateStart, lateEnd eventloop.Time
 }
 
 func (p *tileProgress) recordFrame(captureTime eventloop.Time, isKeyframe bool) {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/media/quality"
+	"github.com/curvato/steadycall/internal/media/transmit"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -44,11 +45,45 @@ func (r *Receiver) SampleTiles(sample *quality.Sample, now eventloop.Time, elaps
 		} else {
 			state.Cause = t.findStallCause(now)
 		}
+		if start, end := t.getLatePeriod(); !state.IsPaused {
+			t.meter.AddLatePeriod(sample, start, end)
+		}
 		t.meter.AddObservation(sample, now, elapsed, state)
 		if !state.IsPaused && t.layer < t.getMaxLayer() {
 			t.sampleReduction(sample, now, elapsed)
 		}
 	}
+}
+
+// recordMissingPacket takes a NACK, which unlike feedback proves that no parity has replaced the packet.
+func (d *downlink) recordMissingPacket(now eventloop.Time, record *transmit.Record) {
+	f := d.receiver.engine.ingest.Pool.FindFrame(record.Frame)
+	if f == nil || f.Temporal > 0 || !d.isRequired(record) {
+		return
+	}
+	// A copy may be anywhere on its way, so on average it arrives half a round trip before one that leaves now.
+	slack, p := d.GetSlack(now, f.CaptureTime)+d.Estimator.GetMinRTT()/2, &d.getTile(record).progress
+	if slack >= 0 {
+		return
+	}
+	if f.CaptureTime > p.lateEnd.Add(fallbackInterval) {
+		p.lateStart = f.CaptureTime
+	}
+	p.lateStart, p.lateEnd = min(p.lateStart, f.CaptureTime), max(p.lateEnd, f.CaptureTime.Add(-slack))
+}
+
+// getLatePeriod returns the capture times of the timely frames around the latest period in which each running stream was late.
+func (t *tile) getLatePeriod() (start, end eventloop.Time) {
+	end = eventloop.Never
+	for _, stream := range [...]*tile{t, t.fallback} {
+		if stream != nil && stream.layer >= 0 {
+			start, end = max(start, stream.progress.lateStart), min(end, stream.progress.lateEnd)
+		}
+	}
+	if end == eventloop.Never {
+		return 0, 0
+	}
+	return start.Add(-fallbackInterval), end.Add(fallbackInterval / 2)
 }
 
 // sampleReduction counts a playing tile that is below its largest layer because of its sender's uplink.

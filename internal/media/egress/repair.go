@@ -153,6 +153,7 @@ func (d *downlink) handleNACK(ssrc uint32, sequences []uint16) {
 		if record == nil {
 			continue
 		}
+		d.recordMissingPacket(now, record)
 		// A browser acknowledges and discards the packets that arrive while it holds a standby's SSRCs.
 		if record.IsDelivered && now.Sub(record.SendTime) > 2*d.Estimator.GetRTT()+maxNACKReordering && d.isRequired(record) {
 			r.view.handlePictureLoss(ssrc)

@@ -50,6 +50,8 @@ type TileMeter struct {
 	gapTime, chargedTime eventloop.Time
 	// cause is the first that was known in the gap.
 	cause Cause
+	// countedTime ends the latest stall or pause that has been counted.
+	countedTime eventloop.Time
 }
 
 // GetGapTime returns the capture time of the latest timely frame, or the end of the latest pause, or 0.
@@ -70,13 +72,25 @@ func (m *TileMeter) AddObservation(sample *Sample, now eventloop.Time, elapsed t
 		m.chargeGap(sample, now.Add(-maxFrameAge), state.SenderID)
 		sample.PausedTime += ToMillis(elapsed)
 		sample.chargeCause(state.Cause, ToMillis(elapsed), state.SenderID)
-		*m = TileMeter{gapTime: now}
+		*m = TileMeter{gapTime: now, countedTime: now}
 	case state.LastTime != 0:
 		m.chargeGap(sample, state.FirstTime, state.SenderID)
-		*m = TileMeter{gapTime: state.LastTime}
+		*m = TileMeter{gapTime: state.LastTime, countedTime: m.countedTime}
 	default:
 		m.chargeGap(sample, now.Add(-maxFrameAge), state.SenderID)
 	}
+}
+
+// AddLatePeriod counts the capture times from start to end, whose frames were observed as timely and then lost, unless they are counted.
+func (m *TileMeter) AddLatePeriod(sample *Sample, start, end eventloop.Time) {
+	newStart, newEnd := max(start, m.countedTime), min(end, m.gapTime)
+	if end.Sub(start) <= MaxFrameGap || newEnd <= newStart {
+		return
+	}
+	duration := ToMillis(newEnd.Sub(newStart))
+	m.countedTime = newEnd
+	sample.StalledTime += duration
+	sample.CauseTimes[CauseDownlink] += duration
 }
 
 // chargeGap counts the present gap until endTime, if it is a stall by then.
@@ -85,7 +99,7 @@ func (m *TileMeter) chargeGap(sample *Sample, endTime eventloop.Time, senderID p
 		return
 	}
 	duration := ToMillis(endTime.Sub(max(m.gapTime, m.chargedTime)))
-	m.chargedTime = endTime
+	m.chargedTime, m.countedTime = endTime, max(m.countedTime, endTime)
 	sample.StalledTime += duration
 	sample.chargeCause(m.cause, duration, senderID)
 }

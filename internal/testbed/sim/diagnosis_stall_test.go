@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,16 +11,14 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-func TestRecordedStallMatchesTheCheckersOnALossyDistantLink(t *testing.T) {
-	t.Parallel()
-	expectedfailure.Mark(t, "the node does not count the frames that are lost or repaired late after it has sent them")
-	s, err := newSimulation(buildPlan(t, `{seed: 1, duration: 61s, cluster: {sfu_nodes: 1},
-links: {lossy: {rtt: 260ms, loss: 20%, burst_length: 4, down: {rate: 2Mbps}, up: {rate: 2Mbps}}},
-rooms: [{count: 3, size: 2, links: {lossy: 1}, join: {over: 1s}}]}`), Options{})
+// measureLossyDistantStall returns the mean videoStall of the call records, and the checker's.
+func measureLossyDistantStall(t *testing.T, seed int) (actual, expected float64) {
+	s, err := newSimulation(buildPlan(t, fmt.Sprintf(`{seed: %d, duration: 61s, cluster: {sfu_nodes: 1},
+links: {lossy: {rtt: 260ms, loss: 20%%, burst_length: 4, down: {rate: 2Mbps}, up: {rate: 2Mbps}}},
+rooms: [{count: 3, size: 3, links: {lossy: 1}, join: {over: 1s}}]}`, seed)), Options{})
 	if err != nil {
 		t.Fatal(err)
 	}
-	var actual float64
 	s.scheduler.NewTimer(func() {
 		instance := s.gateways[0].instance
 		instance.handleInput(func() {
@@ -34,6 +33,20 @@ rooms: [{count: 3, size: 2, links: {lossy: 1}, join: {over: 1s}}]}`), Options{})
 	if err != nil {
 		t.Fatal(err)
 	}
-	expected := *report.Build(run, report.Driver{}).VideoStall.Mean
-	expectFigure(t, "videoStall", &actual, expected, expected/10)
+	return actual, *report.Build(run, report.Driver{}).VideoStall.Mean
+}
+
+func TestRecordedStallIncludesFramesThatAreRepairedLate(t *testing.T) {
+	t.Parallel()
+	actual, expected := measureLossyDistantStall(t, 1)
+	expectFigure(t, "videoStall", &actual, expected, expected/3)
+}
+
+func TestRecordedStallMatchesTheCheckersOnALossyDistantLink(t *testing.T) {
+	t.Parallel()
+	expectedfailure.Mark(t, "the node knows that a frame is late only while the client repeats its NACK")
+	for seed := 1; seed <= 3 && !t.Failed(); seed++ {
+		actual, expected := measureLossyDistantStall(t, seed)
+		expectFigure(t, "videoStall", &actual, expected, expected/10)
+	}
 }

@@ -1,0 +1,11 @@
+# A call record missed frames that were repaired late
+
+**Found by** comparing records with emulated links.
+
+**Symptom.** On a distant, lossy link `videoStall` read up to 49% too low.
+
+**Cause.** A frame counted as played once it was sent in time.
+
+**Fix.** A NACK after a frame's deadline counts as a stall. The figure is still about 25% too low there, and up to 0.7 points higher on milder links. [The journal](../call-record-accuracy.md) has the attempts.
+
+**Tests.** `TestRecordedStallIncludesFramesThatAreRepairedLate` in `internal/testbed/sim`.
