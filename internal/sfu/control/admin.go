@@ -27,6 +27,7 @@ func (n *Node) handleAdminRequest(address string, request *wire.AdminRequest) {
 	case r == nil:
 		n.denyRoom(address, request.Room, request.Epoch)
 	default:
+		r.startQueuedClaim()
 		r.roster.HandleAdminRequest(request, reply)
 	}
 }

@@ -75,6 +75,7 @@ func (n *Node) handleAttach(address string, request *wire.Attach) {
 		n.denyRoom(address, request.Room, request.Epoch)
 		return
 	}
+	room.startQueuedClaim()
 	room.roster.AddConnection(link, request)
 }
 

@@ -115,6 +115,7 @@ type Node struct {
 	archive      *generation.Archive
 	history      *calls.History
 	dismissals   dismissals
+	idleClaims   claimQueue
 	pathProbes   pathProbes
 	rosters      *room.Service
 	sections     *section.Service
@@ -217,6 +218,7 @@ func (n *Node) runMaintenance() {
 		room.media.CheckSupersession()
 		room.media.ReclaimClients()
 	}
+	n.idleClaims.startClaims()
 	n.moves.Advance()
 }
 

@@ -48,9 +48,11 @@ type ownedRoom struct {
 	takeover section.Takeover
 	// isRecovered means that it was claimed with members and without one.
 	isRecovered bool
-	sizeLimit   detector.RoomSizeLimit
-	dampedUntil eventloop.Time
-	holders     holderHistory
+	// isClaimQueued means that the claim of its takeover waits in Node.idleClaims.
+	isClaimQueued bool
+	sizeLimit     detector.RoomSizeLimit
+	dampedUntil   eventloop.Time
+	holders       holderHistory
 	// unsentCalls wait for sendCallsToHub.
 	unsentCalls []*calls.Call
 	// clientLosses is from the latest complete survey.
@@ -135,6 +137,7 @@ func (r *ownedRoom) installWriter(previous roster.Header, writer *roster.Writer)
 	r.sections.RunTick()
 	// A generation may have opened during the claim.
 	r.continueHistory(previous)
+	r.node.idleClaims.startClaims()
 }
 
 // reserveGrowth keeps capacity for a new room to reach expectedCount.

@@ -67,7 +67,11 @@ func (s *standbyRoom) promote(isPlanned bool) *ownedRoom {
 	if status.IsSecond {
 		r.sendLocation(status.OtherStandby.Address)
 	}
-	r.claimHeader()
+	if len(states) == 0 && r.hub != nil && !r.sections.IsNeeded() {
+		n.idleClaims.addRoom(r)
+	} else {
+		r.claimHeader()
+	}
 	n.loop.RunAfter(session.SettleDelay, func() {
 		if !r.isClosed {
 			r.media.AddStandbysToSessions()

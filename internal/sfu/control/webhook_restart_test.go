@@ -2,10 +2,13 @@ package control_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 )
 
@@ -33,4 +36,34 @@ func TestWaitingWebhooksSurviveARollingRestartAndALossOfTheStore(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The store commits 500 writes a second, in order.
+func TestEndedRoomsThatAwaitTheirWebhooksDelayNoJoinAfterACrash(t *testing.T) {
+	t.Parallel()
+	const roomCount = 600
+	c := controltest.New(t, controltest.Options{NodeCount: 2, MaxParticipants: 10 * roomCount})
+	c.GetWebhookFailure = failEveryWebhook
+	members := startSurge(c, "ended-", slices.Repeat([]int{1}, roomCount), time.Second, true)
+	c.Loop.RunFor(2 * time.Second)
+	for _, member := range members {
+		member.Leave()
+	}
+	c.Loop.RunFor(2 * time.Second)
+	var freeTime eventloop.Time
+	c.GetStoreDelay = func(_ *process, transaction store.Transaction) time.Duration {
+		if transaction.Then[0].Kind == store.Get {
+			return 0
+		}
+		freeTime = max(freeTime, c.Loop.Now()).Add(2 * time.Millisecond)
+		return freeTime.Sub(c.Loop.Now())
+	}
+	inherited := c.Nodes[0].Node.GetStatus().OwnedRooms
+	c.Nodes[0].Kill()
+	c.Loop.RunFor(150 * time.Millisecond)
+	for _, name := range []string{room, inherited[len(inherited)-1].Name} {
+		c.WaitUntil(200*time.Millisecond, "the join to "+name+" is confirmed", c.NewClient(name).Start().IsConfirmed)
+	}
+	c.GetWebhookFailure = nil
+	c.WaitUntil(time.Minute, "every event arrives", func() bool { return len(c.Events) >= 4*roomCount })
 }
