@@ -30,7 +30,7 @@ A quarter of the rooms have a camera, as in the earlier runs. A `crash` or `isol
 **1. The gateways collapsed under the resumes of 25,000 clients.** A lookup cost time in proportion to the nodes, passes of the loop took seconds, and the connected clients dialled too. See [the bug](bugs/gateway-collapses-under-resumes.md).
 
 **2. Moves then ended working calls.** Of the 18,348 who lost their media, 17,386 were in a room that an overloaded node had handed to a standby of which they had never heard. See [the bug](bugs/move-strands-clients-without-signalling.md).
-Another 644 were in rooms that such a standby took from a slow owner. **That is open.**
+Another 644 were in rooms that such a standby took from a slow owner. That is [partly fixed](bugs/move-ignores-the-second-standby.md).
 
 **3. The machines were too small for the loss.** Their tunnels took 41% of a node's two cores in steady calls, twice the node's own time, and left 32% idle. After the loss, stolen time rose from 6% to 15%, and on many machines to 23%.
 America's median node went from 184 to 313 participants and shed all video, while India's had 224 and shed none. That caused 4,426 moves. So the stall of 20% and the audio loss of 15% say little about the product.
@@ -46,3 +46,22 @@ The 12 violations of promise 4 that the reports list are 110 to 111% of an estim
 **7. The report did not finish in four minutes,** since it compared each participant with 5,646 entries for faults, most from other generators. It now takes 75 s. Such an entry could also end a rejoin's deadline early, so the check is stricter now.
 
 Before these findings I expected the store or the replacement of standbys to be the limit. The store was 87% idle during the loss. Standbys were dropped 27,000 times after it, to replace Europe's and to prepare the moves.
+
+## What was traced afterwards
+
+These come from `controltest` with 24 nodes, 4,440 members and 720 rooms, in which one of three regions falls silent and the store is down for 3 s. The run's logs were gone, and four cores cannot saturate a real store as 260 nodes did. Nothing here changed the code.
+
+| Observation | Cause |
+|---|---|
+| The first claim took 3.4 s | The store's leader was in the lost region. Counted from the timers: 1.1 to 2.2 s until a member campaigns, 0.6 s for the votes and its first commit, and then a probe, a read and a write of 0.2 to 0.4 s each. |
+| The median claim took 4.4 s more, with the store 87% idle | That mean includes the members that were cut off. The two in America had 0.7 of 4 cores idle. In the model, the first second after the store's return has 240 claims, 2,014 other writes and 1,945 reads. The other writes are probably the resumes of the lost gateways' clients and the new standbys. A claim passes only its own node's writes, and not those in Raft's log. **Open.** |
+| 42 rooms were recovered without their standby | [Fixed](bugs/query-over-a-new-connection.md) since. |
+| Standbys were dropped 27,000 times | The model drops 656 for 720 rooms, all within 2 s, and none later: every room that had a standby in the lost region must. That would be about 11,000 in the run. The 4,426 moves, at two or three each, and Europe's return can explain the rest. |
+| America took 313 participants a node, and India 224 | The model gives 370 and 185. Below 30% utilization a node reports its limit as its capacity, which was 900, and far standbys overflow to the next region only at 60% of that. The kernel's tunnels and stolen time, which took most of the CPU, are invisible to the node. **Open.** |
+
+Overflowing at 60% of 220 a worker would give about 296 and 250, by arithmetic, and an even split 282. So no placement would have fitted those machines, and it was not built. The next run must set `sfu.max_participants` to what its machines carry.
+
+`TestFaultsDoNotSpreadAmongNodesWithLimitedCPU` failed on 3 of 16 other seeds, each time by 3 to 5 new sessions and with no takeover from a healthy node. The hung owner has the longer timeout of 450 ms, and a saturated standby then needs about 0.35 s for its promotions; once the second standby overtook it.
+That exceeds the 700 ms after which the scripted clients ask for a new session. The model runs promotions on the control loop, and its clients never keep their session, unlike the SDKs. So no fault spreads, but the test depends on its seed.
+
+`TestFaultDuringASurgeDoesNotSpread` has the five faults of [the earlier trial](optional-changes.md#63-nodes-in-controltest) on 9 nodes, and `-surge-nodes 21` gives 63. A region that returns without a restart counts as unreliable for 2 minutes, so its calls return only then, and not within 60 s.

@@ -11,7 +11,7 @@ func (n *Node) startPlanner() {
 	n.moves = move.NewPlanner(move.Config{
 		Loop: n.loop, Logger: n.logger, Interval: maintenanceInterval, Self: &n.self, Registry: n.registry,
 		Distances: n.distances, Monitor: n.monitor, Peers: n.peers, Store: n.store, Archive: n.archive,
-		MediaPath: n.mediaPath, Restarts: n.restarts, GetOccupancy: n.getOccupancy, GetLoad: n.getLoad,
+		MediaPath: n.mediaPath, Workers: n.workers, Restarts: n.restarts, GetOccupancy: n.getOccupancy, GetLoad: n.getLoad,
 		GetResources: n.getResources, CountStandbyRooms: n.standbyRooms.GetCount, IsUnserved: n.isUnserved,
 		IsRecovering: n.isRecovering, HasRecentTakeover: n.hasRecentTakeover,
 		IsRegistered: n.isRegistered, RegisterSelf: n.registerSelf,

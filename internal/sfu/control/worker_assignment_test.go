@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -100,4 +101,32 @@ func TestRoomLargerThanItsNodeIsRefused(t *testing.T) {
 	if actual := len(listAdmitted(clients)); actual != expected {
 		t.Errorf("admitted members: expected %d, actual %d", expected, actual)
 	}
+}
+
+func TestRoomsLeaveASaturatedWorkerBesideAnIdleOne(t *testing.T) {
+	t.Parallel()
+	const roomCount, roomSize, costPerSession = 16, 6, 0.021
+	c := controltest.New(t, controltest.Options{NodeCount: 1, WorkerCount: 2})
+	node := c.Nodes[0]
+	var remaining, leaving []*client
+	for index := range roomCount {
+		firstCount := node.Workers.CountSessions(false)[0]
+		clients := startSurge(c, fmt.Sprint(index, "-"), []int{roomSize}, 0, false)
+		if waitForMedia(t, c, time.Second, clients); node.Workers.CountSessions(false)[0] > firstCount {
+			remaining = append(remaining, clients...)
+		} else {
+			leaving = append(leaving, clients...)
+		}
+	}
+	for _, member := range leaving {
+		member.Leave()
+	}
+	c.AddNode()
+	c.Loop.RunFor(10 * time.Second)
+	node.Workers.CPUPerSession = costPerSession
+	checkMediaHolds(t, c, 40*time.Second, remaining, nil)
+	if demand := costPerSession * float64(node.Workers.CountSessions(false)[0]); demand < 0.7 || demand > 0.92 {
+		t.Errorf("the first worker needs %.2f cores, expected 0.7 to 0.92", demand)
+	}
+	checkSessionCount(t, remaining, 1)
 }

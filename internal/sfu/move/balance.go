@@ -2,6 +2,7 @@ package move
 
 import (
 	"slices"
+	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/placement"
 	"github.com/curvato/steadycall/internal/cluster/wire"
@@ -40,6 +41,28 @@ func (p *Planner) moveExcessRoom() {
 			}
 			r.startOptionalMove()
 			isMoving = true
+			return true
+		})
+	}
+}
+
+// reliefInterval lets a worker's measured load show one move before the next starts.
+const reliefInterval = 3 * time.Second
+
+// relieveWorker moves one room of a saturated worker, the largest that may, to its first standby. A session cannot change
+// its worker, so calls that end or grow unevenly can saturate one beside idle ones.
+func (p *Planner) relieveWorker() {
+	for _, name := range p.Workers.ListRoomsOfSaturatedWorker() {
+		r := p.rooms.Get(name)
+		if r == nil || r.isRelocating() {
+			continue
+		}
+		r.requestChange(reasonSaturatedWorker, func() bool {
+			target, now := r.Standbys.GetMoveTarget(), p.Loop.Now()
+			if now.Sub(p.reliefTime) < reliefInterval || target == nil || !p.Peers.IsNear(target.Address) || !r.moveIfReady(r.fitsRegionalMove) {
+				return false
+			}
+			p.reliefTime = now
 			return true
 		})
 	}

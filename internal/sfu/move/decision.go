@@ -26,6 +26,8 @@ const (
 	reasonMembersRegion
 	// reasonExcess means that the node's rooms have outgrown the guess that placed them.
 	reasonExcess
+	// reasonSaturatedWorker means that the room's worker sheds video, although the node has capacity.
+	reasonSaturatedWorker
 	// reasonBrokenPath means that a standby reaches a section of the room that this node does not.
 	reasonBrokenPath
 	reasonCutOffStandby
@@ -58,16 +60,17 @@ type changeRule struct {
 }
 
 var changeRules = [reasonCount]changeRule{
-	reasonRefusal:        {cooldown: 5 * time.Second, relievesNode: true},
-	reasonLastResort:     {holdTime: 5 * time.Second, cooldown: detector.MoveCooldown, relievesNode: true},
-	reasonOverload:       {holdTime: 5 * time.Second, cooldown: detector.MoveCooldown, relievesNode: true},
-	reasonMembersRegion:  {holdTime: 2 * time.Second, cooldown: 10 * time.Second},
-	reasonExcess:         {holdTime: 5 * time.Second, cooldown: maxCooldown},
-	reasonBrokenPath:     {holdTime: 500 * time.Millisecond, cooldown: 2 * time.Second, relievesNode: true, isRepair: true},
-	reasonCutOffStandby:  {holdTime: time.Second, cooldown: 10 * time.Second, addsProtection: true},
-	reasonStandbyRegion:  {holdTime: time.Second, cooldown: 5 * time.Second, addsProtection: true},
-	reasonStandbyDefect:  {holdTime: 2 * time.Second, cooldown: maxCooldown},
-	reasonStandbyBalance: {holdTime: 3 * time.Second, cooldown: maxCooldown},
+	reasonRefusal:         {cooldown: 5 * time.Second, relievesNode: true},
+	reasonLastResort:      {holdTime: 5 * time.Second, cooldown: detector.MoveCooldown, relievesNode: true},
+	reasonOverload:        {holdTime: 5 * time.Second, cooldown: detector.MoveCooldown, relievesNode: true},
+	reasonMembersRegion:   {holdTime: 2 * time.Second, cooldown: 10 * time.Second},
+	reasonExcess:          {holdTime: 5 * time.Second, cooldown: maxCooldown},
+	reasonSaturatedWorker: {holdTime: 5 * time.Second, cooldown: maxCooldown},
+	reasonBrokenPath:      {holdTime: 500 * time.Millisecond, cooldown: 2 * time.Second, relievesNode: true, isRepair: true},
+	reasonCutOffStandby:   {holdTime: time.Second, cooldown: 10 * time.Second, addsProtection: true},
+	reasonStandbyRegion:   {holdTime: time.Second, cooldown: 5 * time.Second, addsProtection: true},
+	reasonStandbyDefect:   {holdTime: 2 * time.Second, cooldown: maxCooldown},
+	reasonStandbyBalance:  {holdTime: 3 * time.Second, cooldown: maxCooldown},
 }
 
 const (

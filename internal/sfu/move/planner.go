@@ -49,6 +49,7 @@ type Config struct {
 	Store     *storeaccess.Access
 	Archive   *generation.Archive
 	MediaPath *detector.MediaPath
+	Workers   *scheduler.Pool
 	Restarts  *scheduler.RestartQueue[*session.Session]
 
 	GetOccupancy      func() scheduler.Occupancy
@@ -68,6 +69,8 @@ type Planner struct {
 	drain *drain
 	// budgetTime is when the optional changes so far will have been paid for.
 	budgetTime eventloop.Time
+	// reliefTime is when a room last started to move for reasonSaturatedWorker.
+	reliefTime eventloop.Time
 	// disturbanceTime is that of the latest takeover, stall or trouble with the store. isBusy is IsRecovering at the latest Advance.
 	disturbanceTime eventloop.Time
 	isBusy          bool
@@ -104,6 +107,7 @@ func (p *Planner) Advance() {
 		p.relocateRooms()
 		p.moveRoomsToMembers()
 		p.moveExcessRoom()
+		p.relieveWorker()
 		p.replaceStandbys()
 	}
 }

@@ -1,6 +1,8 @@
 package scheduler
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/curvato/steadycall/internal/cluster/placement"
@@ -16,6 +18,10 @@ const (
 	lightCPUDemand    = 0.3
 	plannedRoomSize   = 8
 )
+
+// A worker sheds video from saturatedCPUDemand on. While the workers' mean is over maxBalancedCPUDemand, the node
+// as a whole lacks capacity, and moves rooms for that.
+const saturatedCPUDemand, maxBalancedCPUDemand = 0.92, 0.75
 
 // assignedRoom is one RoomKey that is open on some of the node's workers.
 type assignedRoom struct {
@@ -102,6 +108,27 @@ func (p *Pool) SetExpectedCount(key mediaplane.RoomKey, expectedCount int) {
 	if t := p.findRoom(key); t != nil && t.expectedCount != expectedCount {
 		p.updateRoom(key, func(t *assignedRoom) { t.expectedCount = expectedCount })
 	}
+}
+
+// ListRoomsOfSaturatedWorker returns the owned rooms that run only on the busiest worker, largest first, if that is
+// saturated while others are not. It omits a room with over half of the worker's sessions, which would saturate the next.
+func (p *Pool) ListRoomsOfSaturatedWorker() (names []string) {
+	busiest := slices.MaxFunc(p.loads, func(a, b workerLoad) int { return cmp.Compare(a.cpuDemand, b.cpuDemand) })
+	if busiest.cpuDemand < saturatedCPUDemand || p.usage.CPUDemand > maxBalancedCPUDemand {
+		return nil
+	}
+	workerIndex, sessionCounts := slices.Index(p.loads, busiest), map[string]int{}
+	for name, terms := range p.rooms {
+		for _, t := range terms {
+			if count := len(t.partitionsByMember); !t.isStandby && len(t.partitions) == 1 && t.partitions[0].workerIndex == workerIndex &&
+				count > 0 && 2*count <= busiest.ownedCount {
+				sessionCounts[name] = count
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Keys(sessionCounts), func(a, b string) int {
+		return cmp.Or(cmp.Compare(sessionCounts[b], sessionCounts[a]), cmp.Compare(a, b))
+	})
 }
 
 func (p *Pool) findRoom(key mediaplane.RoomKey) *assignedRoom {
