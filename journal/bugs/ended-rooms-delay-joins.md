@@ -9,6 +9,8 @@
 **Fix.** A node runs at most 16 claims of rooms without members at a time (`control/claim_queue.go`). A join, resume or request for such a room starts its claim at once.
 A low priority in the store's client was not built: reads have no priority, and the backlog would still sit in Raft's log.
 
+The tester's script, once, on three cores: the longest join or leave took 0.79 s at a restart and 0.59 s at a crash, against the tester's 3.9 and 4.1 s. No event was lost. The nodes had a limit of 5,000, since a first try was refused a join at the default while it created the rooms.
+
 **Cost.** Those rooms' events continue later: about 25 rooms a second, counted for a store whose claims take 0.6 s across regions. Until its claim, a room gets no new standby.
 
 **Test.** `TestEndedRoomsThatAwaitTheirWebhooksDelayNoJoinAfterACrash`.
