@@ -37,13 +37,13 @@ Four cameras with a demand of 9.6 Mbps cross a drop-tail bottleneck at a round t
 | 10% random loss | 16.0 | 1.9 | 0% | 0.8% | 100% | 100% |
 | 25% random loss | 24.3 | 2.8 | 0% | 0% | 100% | 100% |
 
-That table is of the first version. With the changes below, and viewers who take the fallback stream, the same rows stall for 1.1, 1.1, 4.2, 1.5, 18 and 3.1%, and keep over 99% of the audio.
-Behind 0.7 Mbps with a buffer of 5 ms, they stall for 97% and lose 5% of it.
+That table is of the first version. With the changes below, and viewers who take the fallback stream, the same rows stall for 1.1, 1.1, 4.2, 1.5, 77 and 3.1%.
+A loss without a delay never withholds a lowest layer, since it may be random. So behind a buffer of 5 ms, 87% of the audio arrives at 1.5 Mbps and 58% at 0.7. Withholding there had kept 99 and 95%.
 
 ## What went wrong
 
 - An independent tester (a model) lengthened a route by 40 ms at 3% random loss, on processes. That counted as a full queue, each interval lowered the estimate to 85% of what was still sent, and all cameras stopped for 27 s.
-  A steady delay now needs over 10% loss, and becomes the new base once half the bitrate has not changed it. The gap is 0.2 s.
+  A steady delay now needs over 10% loss, and becomes the new base once half the bitrate, or 4 s of cuts, have not changed it. The gap is 0.2 s.
 - The same tester capped the path for 2 s, and had no video for 12.5 s, against 2.2 s without any control. Faster growth after a first congestion gave 4.8 s. Keeping the lowest layers for the first 2 s gave 2.4 s.
   A path that cannot carry even those now damages audio for that much longer.
 - A queue first needed 30 ms of delay. Behind a buffer of 20 ms the relay then kept its parity, sent 6.9 Mbps into 1.5, and stalled for 97%. With heavy loss, 10 ms now suffice.

@@ -19,7 +19,7 @@ const (
 	severeQueueDelay              = 150 * time.Millisecond
 	baseDelayPeriod               = 15 * time.Second
 	// Without a queue, congestion is a loss of minCongestionLoss in minGapCount bursts. Parity repairs a lower one.
-	// With such a loss, minShallowDelay shows the queue of a small buffer. minPolicerLoss counts as a queue by itself.
+	// With such a loss, minShallowDelay shows the queue of a small buffer. minPolicerLoss limits the repairs by itself.
 	minPolicerLoss                 = 0.45
 	minCongestionLoss, minGapCount = 0.1, 3
 	minShallowDelay                = 10 * time.Millisecond
@@ -66,9 +66,10 @@ type congestionEstimator struct {
 	previousDelay           time.Duration
 	previousBitrate         bwe.Bitrate
 	wasCongested, wasSevere bool
-	// peakBitrate and peakDelay are from the first decrease of the present run of congested intervals, or 0.
+	// These are from the first decrease of the present run of congested intervals, or 0.
 	peakBitrate bwe.Bitrate
 	peakDelay   time.Duration
+	peakTime    eventloop.Time
 	// baseDelays are the lowest of the period that began at baseTime, and of the previous one.
 	baseDelays [2]time.Duration
 	baseTime   eventloop.Time
@@ -116,20 +117,28 @@ func (e *congestionEstimator) finishInterval(now eventloop.Time, duration time.D
 		e.raiseLimit(now, min(duration, maxInterval))
 	case !e.wasCongested:
 		// One interval may be an outage, or a keyframe.
-	case bitrate < e.peakBitrate/2 && (e.minDelay-e.peakDelay).Abs() < minShallowDelay && lossRate < minPolicerLoss:
-		// Half the bitrate has changed neither the delay nor the loss, so they are those of a longer route.
+	case e.hasSentLess(now, bitrate) && (e.minDelay-e.peakDelay).Abs() < minShallowDelay && queueDelay > minShallowDelay:
+		// Sending less has changed neither the delay nor the loss, so they are those of a longer route.
 		e.baseDelays, e.limit.IsCertain, e.queueTime = [2]time.Duration{e.minDelay, e.minDelay}, false, 0
+		e.severeDuration = 0
 	default:
 		if e.peakBitrate == 0 {
-			e.peakBitrate, e.peakDelay = bitrate, e.minDelay
+			e.peakBitrate, e.peakDelay, e.peakTime = bitrate, e.minDelay, now
 		}
 		e.lowerLimit(now, max(bitrate, e.previousBitrate).Scale(decreaseFactor))
 		if isSevere && e.wasSevere {
-			e.queueTime, e.severeDuration = now, e.severeDuration+min(duration, maxInterval)
+			if e.queueTime = now; queueDelay > minShallowDelay {
+				e.severeDuration += min(duration, maxInterval)
+			}
 		}
 		e.limit.IsCertain = e.hasRecentQueue(now) && e.severeDuration >= minSevereDuration
 	}
 	e.previousDelay, e.previousBitrate, e.wasCongested, e.wasSevere = e.minDelay, bitrate, isCongested, isSevere
+}
+
+// hasSentLess reports whether the present congestion has outlasted half of the bitrate, or every cut that it can cause.
+func (e *congestionEstimator) hasSentLess(now eventloop.Time, bitrate bwe.Bitrate) bool {
+	return e.peakBitrate != 0 && (bitrate < e.peakBitrate/2 || now.Sub(e.peakTime) > 2*minSevereDuration)
 }
 
 func (e *congestionEstimator) raiseLimit(now eventloop.Time, duration time.Duration) {
