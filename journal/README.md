@@ -50,6 +50,7 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [A store with a backlog](store-backlog.md)
 - [Verifying a restart of the whole store](store-restarts.md)
 - [An orderly stop of the store excludes a rollback](orderly-stops.md)
+- [A copied data directory proves nothing](copied-directories.md)
 - [The store beside an absent member](absent-store-members.md)
 - [Recovering the store by lineage](store-lineage.md) \*
 

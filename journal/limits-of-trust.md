@@ -22,6 +22,8 @@ If every disk returns to an earlier instant and every process ends, all state eq
 | The clock | A long outage looks the same. |
 | Resume tokens and the memory of processes | In use |
 
+A rollback by *copying files* does leave a trace, and [is now noticed](copied-directories.md).
+
 A first message index from the clock would only hide the checker's finding: no client sees an index twice, and the old answers would remain.
 
 ## A false acknowledgement of a removal (K19)

@@ -3,13 +3,15 @@ package generation
 import (
 	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/store"
 )
 
 // A restart of the whole store changes its ID if it may hide a rollback of every disk. It is verified once Record.StoreID is the store's again.
 //
 // A process that knows a revision from before the restart verifies it at once, or finds the loss. A process that knows none
 // has nothing to compare, so it waits for one that does, or until every listed node has reported that it knows none or is retired.
-// No timeout ends that wait. It keeps the generation, its rooms and its tokens. See journal/store-restarts.md.
+// No timeout ends that wait. It keeps the generation, its rooms and its tokens, unless the store is known to
+// run on copies of its directories. See journal/store-restarts.md and journal/copied-directories.md.
 
 // restartWait is one process's part in the wait for the nodes' reports after one restart.
 type restartWait struct {
@@ -67,6 +69,11 @@ func (g *Guard) updateRestartWait() {
 			}, func() {})
 		}
 		w.pollRegistry(func() bool { return true }, func(done func(error)) {
+			if store.IsCopiedSince(g.tracker.GetRecord().StoreID, storeID) {
+				g.ReportLoss()
+				done(nil)
+				return
+			}
 			g.updateRecord(g.tracker.GetRecord().ID, func(record *Record) { record.markVerified(storeID) }, done)
 		})
 	}

@@ -153,3 +153,45 @@ func TestRollbackDuringTheVerificationOfARestartStartsAGeneration(t *testing.T) 
 		})
 	}
 }
+
+// copyStore restarts the store from a copy of image's directories. A further restart follows before any process sees that.
+func copyStore(c *cluster, image *memstore.Database, restarted ...*process) {
+	c.Database.ID = store.NewRestartID(store.NewCopyID(c.Database.ID), 1<<15)
+	restartStore(c, image, restarted...)
+}
+
+func TestCopyThatNoProcessCanVerifyCountsAsALoss(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{})
+	member := c.StartRoom(room, 1)[0]
+	image, token := c.Database.Clone(), c.SignToken(member.Claims)
+	lost := c.NewClient(room).Start()
+	c.WaitUntil(time.Second, "the second member joins", lost.IsConfirmed)
+	checkOperationCode(t, c, "remove", member, "")
+	lost.IsOffline = true
+	copyStore(c, image, slices.Concat(c.Nodes, c.Gateways)...)
+	c.Loop.RunFor(5 * time.Second)
+	checkResumeIsNotConfirmed(t, c, c.Gateways[0], member)
+	checkTokenIsRefused(t, c, token, protocol.ErrorTokenExpired)
+	newcomer := c.NewClient(room).Start()
+	if c.WaitUntil(time.Second, "a newcomer joins without an operator", newcomer.IsConfirmed); newcomer.MemberID <= lost.MemberID {
+		t.Errorf("the newcomer is member %d, expected more than the lost %d", newcomer.MemberID, lost.MemberID)
+	}
+}
+
+func TestCopyThatARunningProcessVerifiesKeepsItsGeneration(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{})
+	clients, expected := c.StartRoom(room, 2), c.ReadGeneration()
+	for _, restartWithFault := range []func(){
+		func() { copyStore(c, c.Database, slices.Concat(c.Nodes[1:], c.Gateways)...) },
+		func() { restartStore(c, c.Database, slices.Concat(c.Nodes, c.Gateways)...) },
+	} {
+		restartWithFault()
+		c.Loop.RunFor(10 * time.Second)
+		checkRoomWorks(t, c, clients)
+		if actual := c.ReadGeneration(); actual.ID != expected.ID || actual.StoreID != c.Database.ID {
+			t.Fatalf("the generation is %+v, expected %s with StoreID %d", actual, expected.ID, c.Database.ID)
+		}
+	}
+}

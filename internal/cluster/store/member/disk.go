@@ -144,7 +144,7 @@ func (d *disk) readLogs(address string) recovery.Disk {
 		problem = errors.Join(problem, err)
 		isEmpty := log.Position == recovery.Position{}
 		if !isEmpty {
-			log.Address, log.Name = address, name
+			log.Address, log.Name, log.IsCopy = address, name, isCopy(directory, log.CreationNanos)
 			report.Logs = append(report.Logs, log)
 		}
 		// checkWritable reports a disk on which a removal fails.
@@ -192,6 +192,11 @@ func (d *disk) checkWritable(databaseBytes int64) error {
 func (d *disk) createGeneration(origin recovery.Origin, writeFiles func(directory string) error) (string, error) {
 	temporary := filepath.Join(d.directory, temporaryName)
 	defer os.RemoveAll(temporary)
+	if err := os.MkdirAll(temporary, 0o700); err != nil {
+		return "", wrapWriteError(err)
+	}
+	id, _ := readFileID(temporary) // Without a creation time, no copy is recognized.
+	origin.CreationNanos = id.creationNanos
 	if err := recovery.WriteOrigin(temporary, origin); err != nil {
 		return "", wrapWriteError(err)
 	}

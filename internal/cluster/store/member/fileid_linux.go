@@ -6,16 +6,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// readFileID returns a value that a reboot preserves and a copy of path does not. It prefers the creation time to
-// the change time, because Kubernetes sets the owner of every file whenever it mounts a volume.
-func readFileID(path string) (string, error) {
+func readFileID(path string) (fileID, error) {
 	var status unix.Statx_t
 	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME|unix.STATX_CTIME, &status); err != nil {
-		return "", fmt.Errorf("statx %s: %w", path, err)
+		return fileID{}, fmt.Errorf("statx %s: %w", path, err)
 	}
-	timestamp := status.Ctime
-	if status.Mask&unix.STATX_BTIME != 0 && status.Btime.Sec != 0 {
-		timestamp = status.Btime
+	getNanos := func(timestamp unix.StatxTimestamp) int64 { return timestamp.Sec*1e9 + int64(timestamp.Nsec) }
+	if status.Mask&unix.STATX_BTIME == 0 || status.Btime.Sec == 0 {
+		return fileID{inode: status.Ino, changeNanos: getNanos(status.Ctime)}, nil
 	}
-	return fmt.Sprintf("%d@%d.%09d", status.Ino, timestamp.Sec, timestamp.Nsec), nil
+	return fileID{inode: status.Ino, creationNanos: getNanos(status.Btime)}, nil
 }

@@ -8,11 +8,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// readFileID returns a value that a reboot preserves and a copy of path does not.
-func readFileID(path string) (string, error) {
+func readFileID(path string) (fileID, error) {
 	var status unix.Stat_t
 	if err := unix.Stat(path, &status); err != nil {
-		return "", fmt.Errorf("stat %s: %w", path, err)
+		return fileID{}, fmt.Errorf("stat %s: %w", path, err)
 	}
-	return fmt.Sprintf("%d@%d.%09d", status.Ino, status.Ctim.Sec, status.Ctim.Nsec), nil
+	return fileID{inode: status.Ino, changeNanos: status.Ctim.Nano()}, nil
 }

@@ -55,11 +55,11 @@ func (d *disk) hasStopRecord(report recovery.Disk) bool {
 
 func (d *disk) encodeStopRecord(report recovery.Disk) (record []byte, err error) {
 	for _, log := range report.Logs {
-		fileID, err := readFileID(filepath.Join(d.directory, log.Name))
+		id, err := readFileID(filepath.Join(d.directory, log.Name))
 		if err != nil {
 			return nil, err
 		}
-		record = fmt.Appendf(record, "%s term=%d index=%d file=%s\n", log.Name, log.Position.Term, log.Position.Index, fileID)
+		record = fmt.Appendf(record, "%s term=%d index=%d file=%v\n", log.Name, log.Position.Term, log.Position.Index, id)
 	}
 	return record, nil
 }

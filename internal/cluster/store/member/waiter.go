@@ -207,6 +207,10 @@ func (w *waiter) recoverStore(ctx context.Context, plan recovery.Plan, states []
 	if !plan.ExcludesRollback || content.ClusterID == 0 {
 		content.ClusterID = store.NewRestartID(cmp.Or(content.ClusterID, randv2.Uint64()), randv2.Uint32())
 	}
+	if plan.IsFromCopies {
+		logger.Warn("the data directories are copies; the store counts as lost unless a running node or gateway has seen its latest revision")
+		content.ClusterID = store.NewCopyID(content.ClusterID)
+	}
 	for _, log := range plan.Superseded {
 		logger.Warn("a member's disk holds an earlier history, which is not used", "address", log.Address)
 	}

@@ -21,6 +21,8 @@ type Origin struct {
 	// members, which acknowledges nothing until it has another voter. It never returns
 	// to one, since the removal of one of two voters would need the vote of the one that has stopped.
 	NeedsSecondVoter bool
+	// CreationNanos is the creation time that the file system has given the directory, or 0.
+	CreationNanos int64 `json:",omitzero"`
 }
 
 // readOrigin returns the zero Origin if the file is absent or damaged.
@@ -79,7 +81,7 @@ func readDatabase(directory string, log raftLog, readRest func(*Database, bucket
 	return database, nil
 }
 
-// ReadLog summarizes directory without writing to it or reading its keys. The caller sets Address and Name.
+// ReadLog summarizes directory without writing to it or reading its keys. The caller sets Address, Name and IsCopy.
 // With an error, the write-ahead log is unreadable, and the Log is that of the database alone.
 func ReadLog(directory string) (Log, error) {
 	written, logErr := readGuardedRaftLog(directory)
@@ -92,7 +94,7 @@ func ReadLog(directory string) (Log, error) {
 	origin := readOrigin(directory)
 	log := Log{
 		Position: getLastPosition(written.entries), VoterIDs: written.voterIDs, Identities: Identities{},
-		MemberID: written.memberID, Clocks: origin.Clocks, IsDamaged: logErr != nil || databaseErr != nil,
+		MemberID: written.memberID, Clocks: origin.Clocks, CreationNanos: origin.CreationNanos, IsDamaged: logErr != nil || databaseErr != nil,
 	}
 	log.Identities.addAll(written.identities)
 	if database != nil {

@@ -62,6 +62,9 @@ type Log struct {
 	Identities Identities
 	// Clocks were read while the history was running, at the start of the directory.
 	Clocks Clocks
+	// CreationNanos is that of the Origin. IsCopy means that the directory now has another.
+	CreationNanos int64
+	IsCopy        bool
 	// IsDamaged means that Position or Identities may be incomplete.
 	IsDamaged bool
 }

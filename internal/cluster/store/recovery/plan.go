@@ -45,6 +45,8 @@ type Plan struct {
 	IsComplete bool
 	// ExcludesRollback means that no quorum can have committed anything without a member whose disk is current.
 	ExcludesRollback bool
+	// IsFromCopies means that IsComplete holds only with copies of directories, whose age is unknown.
+	IsFromCopies bool
 }
 
 // NewPlan returns the Plan for the disks of all members, which every member must pass in the same order.
@@ -97,6 +99,8 @@ func NewPlan(disks []Disk) (Plan, error) {
 	})
 	plan.IsComplete = intersectsEveryMajority(len(listAddresses(voterLogs)), len(latest.VoterIDs))
 	plan.ExcludesRollback = plan.IsComplete && len(plan.Superseded) == 0 && excludesRollback(disks, plan.Sources, len(latest.VoterIDs))
+	originals := slices.DeleteFunc(voterLogs, func(log Log) bool { return log.IsCopy })
+	plan.IsFromCopies = plan.IsComplete && !plan.ExcludesRollback && !intersectsEveryMajority(len(listAddresses(originals)), len(latest.VoterIDs))
 	return plan, nil
 }
 
@@ -224,6 +228,6 @@ func NewSurvivorPlan(disks []Disk, survivor Log) (Plan, error) {
 	if !hasEveryWrite {
 		return Plan{}, fmt.Errorf("the log %s of member %s does not prove that it has every write", survivor.Name, survivor.Address)
 	}
-	plan.LeaderAddress, plan.IsComplete = survivor.Address, true
+	plan.LeaderAddress, plan.IsComplete, plan.IsFromCopies = survivor.Address, true, false
 	return plan, nil
 }
