@@ -2,9 +2,7 @@ package process
 
 import (
 	"errors"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
@@ -87,10 +85,6 @@ func TestStoreIDChangesUnlessMostDisksAreFromAnOrderlyStop(t *testing.T) {
 		requireNoError(t, err)
 		requireNoError(t, member.RestoreDisk(image))
 	}
-	truncateLog := func(member *devcluster.Process) {
-		logs, _ := filepath.Glob(filepath.Join(member.DataDirectory, "generation-*", "member", "wal", "*.wal"))
-		requireNoError(t, os.Truncate(logs[0], 1000))
-	}
 	fixture := startStoreFixture(t, 3)
 	for _, test := range []struct {
 		name                   string
@@ -102,11 +96,11 @@ func TestStoreIDChangesUnlessMostDisksAreFromAnOrderlyStop(t *testing.T) {
 			terminateProcesses(t, members[1:]...)
 		}, true, false},
 		{"a crash of all after an orderly restart", func(members []*devcluster.Process) { devcluster.KillAll(members...) }, false, false},
-		{"an orderly stop, with one disk copied and one truncated", func(members []*devcluster.Process) {
+		{"an orderly stop, with one disk copied and one emptied", func(members []*devcluster.Process) {
 			terminateProcesses(t, members...)
 			replaceWithCopy(members[0])
-			truncateLog(members[1])
-		}, false, false},
+			requireNoError(t, members[1].Wipe())
+		}, false, hasCreationTimes(fixture.members[0])},
 		{"a crash, with two disks copied", func(members []*devcluster.Process) {
 			devcluster.KillAll(members...)
 			replaceWithCopy(members[0])
