@@ -120,7 +120,8 @@ func startRoom(options Options) (*Room, error) {
 		HandleError: func(err error) { room.retryCause = err },
 	}
 	room.core = sdk.New(sdk.Environment{
-		Loop: runner.Loop, Random: random, Dialer: room.dialer, Socket: socket, Crypto: dtls.NewSuite(certificate, runner.Post),
+		Loop: runner.Loop, Random: random, Dialer: room.dialer, GatewayCount: len(room.dialer.URLs),
+		Socket: socket, Crypto: dtls.NewSuite(certificate, runner.Post),
 	}, room.buildConfig(options))
 	go func() {
 		runner.Run(ctx)

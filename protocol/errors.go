@@ -37,6 +37,8 @@ type Error struct {
 	IsFatal bool `json:"fatal,omitempty"`
 	// RetryAfterMillis, if positive, is when the same request may be repeated.
 	RetryAfterMillis int64 `json:"retryAfterMs,omitempty"`
+	// IsCutOff means that a partition has probably cut off the gateways near this one too.
+	IsCutOff bool `json:"cutOff,omitempty"`
 	// HasDataGap, with ErrorLeft, means that the client has missed data messages from before the leave.
 	HasDataGap bool `json:"dataGap,omitempty"`
 	// LeaveReason and RosterVersion describe the committed leave behind ErrorLeft.
@@ -51,6 +53,13 @@ func (e *Error) Error() string { return fmt.Sprintf("%s: %s", e.Code, e.Message)
 
 // unavailableRetryMillis is short because a server's own timeout has already spaced the attempts.
 const unavailableRetryMillis = 250
+
+// NewCutOffError returns the fatal Error that sends a client to a distant gateway.
+func NewCutOffError(message string) *Error {
+	refusal := NewUnavailableError(message)
+	refusal.IsCutOff = true
+	return refusal
+}
 
 // NewUnavailableError returns the fatal Error that sends a client to the next gateway.
 func NewUnavailableError(message string) *Error {

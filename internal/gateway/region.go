@@ -111,5 +111,5 @@ func (g *Gateway) isRegionCutOff() bool {
 }
 
 func newCutOffError() *protocol.Error {
-	return newUnavailable("this gateway's region reaches neither the other regions nor the store")
+	return protocol.NewCutOffError("this gateway's region reaches neither the other regions nor the store")
 }

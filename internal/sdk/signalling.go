@@ -43,6 +43,8 @@ type signalling struct {
 	// connections is in the order of the attempts. The owner prefers the latest attempt that reaches it.
 	connections []*gatewayConnection
 	attempt     uint32
+	// skipAttempt is the attempt to which skipRegion last led, or 0.
+	skipAttempt uint32
 	// isAttached means that Joined has arrived on connections[0].
 	isAttached bool
 	// generation is that of the latest Joined that has attached a connection.
@@ -221,6 +223,15 @@ func (s *signalling) dialGateway() {
 	if message.Join != nil {
 		s.mayHaveJoined = true
 		client.emit(JoinRequested{RequestID: message.Join.RequestID, Attempt: s.attempt})
+	}
+}
+
+// skipRegion moves the next attempt half a cycle on, since gateways that are ranked by distance are grouped by region.
+// It never does so twice in a row, so that the attempts still reach every gateway.
+func (s *signalling) skipRegion() {
+	if s.attempt != s.skipAttempt {
+		s.skipAttempt = s.attempt + uint32(max(s.client.environment.GatewayCount/2, 1))
+		s.attempt = s.skipAttempt - 1
 	}
 }
 

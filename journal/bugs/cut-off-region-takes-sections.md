@@ -13,7 +13,7 @@
 ## Other findings of those runs, still open
 
 - **Gaps of 3.5 to 5.5 s, in 10 of 24 runs.** One was traced. Its member had just joined, and its answer had not reached the far standby, so it needed that node's offer. Its gateway sent it away after 1 s.
-  It then dialled the region's second gateway, which attached it to the old owner and sent it away after another 2.2 s. No fix was tried. A gateway that refused such resumes at once would leave members who reach no other region without signalling, so the client should prefer another region.
+  It then dialled the region's second gateway, which attached it to the old owner and sent it away after another 2.2 s. A gateway that refused such resumes at once would leave members who reach no other region without signalling, so the client [now prefers another region](client-tries-every-cut-off-gateway.md).
   `TestMemberWhoHasJustJoinedReturnsSoonInAPartitionBetweenRegions` is an expected failure.
 - **Joins that wait long after the repair** did not recur. In two runs of `load` with 290 people and a partition of 60 s, the 99th percentile ended within 4 s of the repair, and all were admitted. Both runs were invalid, since four cores could not carry the repair.
 - Seed 830055 of `search --spread --requests --regions` passes, and did before these fixes. So do seeds 830000 to 830499 on promise 3.

@@ -17,7 +17,9 @@ class FakeSocket {
   onopen = () => {};
   onclose = () => {};
   onmessage = (/** @type {{data: string}} */ _) => {};
-  constructor() {
+  /** @param {string} url */
+  constructor(url) {
+    this.url = url;
     FakeSocket.instances.push(this);
   }
   send = (/** @type {string} */ text) => this.messageNames.push(...Object.keys(JSON.parse(text)));
@@ -265,4 +267,17 @@ test('an unmute on a slow link bypasses a hung gateway within 1 s', (context) =>
   signalling.send(UNMUTE);
   runTimersFor(1000 - attachDurationMs);
   assert.equal(sockets.length, socketCount + 1);
+});
+
+test('refusals of a cut-off region lead half a cycle on, and still reach every gateway', (context) => {
+  const { sockets, runTimersFor } = joinRoom(context, 6);
+  while (sockets.length < 6) {
+    const socketCount = sockets.length;
+    sockets[socketCount - 1].receive({ error: { code: 'unavailable', fatal: true, cutOff: true } });
+    while (sockets.length === socketCount) runTimersFor(50);
+  }
+  assert.deepEqual(
+    sockets.map(({ url }) => Number(new URL(url).port)),
+    [1, 4, 5, 2, 3, 6],
+  );
 });

@@ -97,6 +97,7 @@ export const BEACON_STREAM_ID = 'beacon';
  * @property {string} message
  * @property {boolean} [fatal]
  * @property {number} [retryAfterMs]
+ * @property {boolean} [cutOff]
  * @property {number} [commandSequence]
  * @property {boolean} [revoked]
  * @property {LeaveReason} [leaveReason]

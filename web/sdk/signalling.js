@@ -141,6 +141,8 @@ export class Signalling {
    */
   #joined;
   #attempt = 0;
+  /** The attempt to which `#skipRegion` last led. */
+  #skipAttempt = 0;
   /** @type {GatewayRace | undefined} */
   #race;
   /** Whether a connection has timed out in silence since the latest attempt. */
@@ -567,12 +569,23 @@ export class Signalling {
    */
   #handleRefusal(connection, error) {
     if (this.#isRetryable(error)) {
+      if (error.cutOff) this.#skipRegion();
       this.#replaceConnection(connection, new SteadycallError(error.code, error.message), error.retryAfterMs);
     } else {
       if (error.code === 'left') this.acknowledgeLeave(error.rosterVersion ?? 0);
       this.close();
       this.#handler.handleRefusal(error);
     }
+  }
+
+  /**
+   * Moves the next attempt half a cycle on, since gateways that are ranked by distance are grouped by region.
+   * It never does so twice in a row, so that the attempts still reach every gateway.
+   */
+  #skipRegion() {
+    if (this.#attempt === this.#skipAttempt) return;
+    this.#skipAttempt = this.#attempt + Math.max(Math.floor(this.#urls.length / 2), 1);
+    this.#attempt = this.#skipAttempt - 1;
   }
 
   /** @param {ServerError} error */

@@ -184,5 +184,5 @@ type Takeover struct {
 
 // NewSupersededError returns the refusal that sends a client to another gateway.
 func NewSupersededError() *protocol.Error {
-	return protocol.NewUnavailableError("the room may have moved to a node that this gateway cannot reach")
+	return protocol.NewCutOffError("the room may have moved to a node that this gateway cannot reach")
 }

@@ -118,8 +118,9 @@ func (g *generator) scheduleParticipants(start eventloop.Time) error {
 	return errors.Join(
 		g.runOnHosts(func(h *host) (err error) {
 			h.loop.start = start
+			dialer := h.newDialer()
 			config := harness.ParticipantConfig{
-				Environment: sdk.Environment{Loop: h.loop.runner.Loop, Dialer: h.newDialer(), Socket: h, Crypto: h.loop.crypto},
+				Environment: sdk.Environment{Loop: h.loop.runner.Loop, Dialer: dialer, GatewayCount: len(dialer.URLs), Socket: h, Crypto: h.loop.crypto},
 				Start:       start, Plan: g.config.plan, Member: h.member, Keyring: g.config.keyring, Pool: &h.loop.pool, DeliveryWindow: deliveryWindow,
 			}
 			if g.config.newClient != nil {

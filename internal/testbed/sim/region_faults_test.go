@@ -89,14 +89,24 @@ func TestGatewaysOfACutOffRegionSendJoinsElsewhere(t *testing.T) {
 	checkRange(t, "longest wait for a join, ms", *result.Joins.AckMaxMillis, 1, 3000)
 }
 
+func TestJoinAsksOnlyOneGatewayOfACutOffRegion(t *testing.T) {
+	t.Parallel()
+	verdict, _ := runHealthyScenario(t, fmt.Sprintf(joinFaultScenario, "9s", "isolate-peers"))
+	maxCount := 0
+	for _, subject := range verdict.Subjects {
+		maxCount = max(maxCount, subject.Record.History.RefusalCount)
+	}
+	checkRange(t, "most refusals of a join", float64(maxCount), 1, 1)
+}
+
 func TestMemberWhoHasJustJoinedReturnsSoonInAPartitionBetweenRegions(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Mark(t, "a client that one gateway of a cut-off region sends away dials that region's next one")
+	expectedfailure.Mark(t, "a member without a path to the far standby needs its offer, and first waits for a refusal of its cut-off gateway")
 	for seed := 1; seed <= 20 && !t.Failed(); seed++ {
 		result := report.Build(runScenario(t, `{seed: `+fmt.Sprint(seed)+`, duration: 12s, links: {good: `+goodLink+`},
 cluster: {regions: {us: 2, eu: 2, in: 2}, zones: 2, region_rtt: {us-eu: 90ms, eu-in: 140ms, us-in: 200ms}},
 rooms: [{count: 20, size: 4, cameras: 0, spanning: 100%, regions: {us: 1, eu: 1}, links: good, join: {start: 2s, over: 3s}}],
 faults: [{at: 5s, action: isolate-peers, target: "region:eu"}]}`, Options{}), report.Driver{Name: "sim"})
-		checkRange(t, "longest audio gap, ms", *result.Failover.AudioGapMaxMillis, 1, 2800)
+		checkRange(t, "longest audio gap, ms", *result.Failover.AudioGapMaxMillis, 1, 2000)
 	}
 }
