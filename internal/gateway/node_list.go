@@ -188,7 +188,7 @@ func (g *Gateway) queryCheckedNodes(done func([]NodeSummary, *protocol.Error)) {
 	}
 	for index, node := range summaries {
 		if node.IsUp {
-			summaries[index].IsFull = node.Load.GetFreeCount() < placement.GetExpectedSize(0, node.Load.Capacity)
+			summaries[index].IsFull = placement.IsFull(node.Load)
 			pendingCount++
 			call := g.startCall(wire.AdminRequest{Action: wire.AdminGetCoverage}, func(reply wire.AdminReply) {
 				summaries[index].Coverage = reply.Coverage

@@ -26,6 +26,8 @@ Shedding step 6 now sends only the fallback streams, and step 7 pauses 60% of th
 
 The generator had only two cores, so this run does not reach 450, and does not show the stall of the report. Nor does `sim` at full size: 0.18% on one core and 0.26% on 0.6, since it charges 3 µs for a packet.
 
-**Cost.** By default, a surge beyond 220 a worker waits up to 12 s even if it has no cameras. A client without fallback streams saves nothing at step 6.
+An independent tester (a model) then found that such a node still reported its whole capacity as free. The metric, `full` and the gateways' placement now use what it admits.
+
+**Cost.** By default, a surge beyond 220 a worker waits up to 12 s even if it has no cameras. A new room counts as 6, so with calls of two on three nodes of one worker that begins at 50 people a node, not 100: the tester's joins waited 9.6 s. An earlier measurement would mistake the first, lone members of meetings for cheap calls. A client without fallback streams saves nothing at step 6.
 
 **Tests.** `TestSurgeIsAdmittedOnlyAsFarAsMeasuredCPUAllows`, `TestSurgeAndACrashRarelyStallGoodLinksAtTheDefaultLimit`, `TestSheddingSendsOnlyFallbackStreamsBeforeItPausesATile`.

@@ -112,6 +112,11 @@ func GetExpectedSize(sizeHint, capacity int) int {
 	return max(1, min(sizeHint, capacity/2))
 }
 
+// IsFull reports whether a node with load refuses a new room without a size hint.
+func IsFull(load wire.Load) bool {
+	return load.GetAdmissibleCount() < GetExpectedSize(0, load.Capacity)
+}
+
 // Admit returns nil if count more participants fit beside load, and otherwise the refusal.
 func (c Capacity) Admit(load wire.Load, count int) *protocol.Error {
 	if load.ReservedCount+load.InheritedCount+count <= c.Count {

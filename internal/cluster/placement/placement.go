@@ -30,7 +30,8 @@ type Candidate struct {
 // CanServe reports whether the node has capacity for the room, and no fault that outweighs a longer distance.
 func (c Candidate) CanServe() bool {
 	load := c.Load
-	return load.GetFreeCount() >= GetExpectedSize(c.SizeHint, load.Capacity) &&
+	expectedCount := GetExpectedSize(c.SizeHint, load.Capacity)
+	return load.GetFreeCount() >= expectedCount && load.GetAdmissibleCount() >= min(expectedCount, DefaultRoomSize) &&
 		!load.IsStoreUnreachable && !load.IsStoreIsolated && !load.HasMediaFault && !load.IsMediaSilent
 }
 
@@ -74,7 +75,7 @@ func scoreOwner(candidate Candidate) float64 {
 	if candidate.SizeHint > 0 && load.GetFreeCount() < candidate.SizeHint {
 		score += 4 * penalty
 	}
-	if load.GetFreeCount() < GetExpectedSize(0, load.Capacity) {
+	if IsFull(load) {
 		score += 8 * penalty
 	}
 	if load.IsStoreUnreachable || load.HasMediaFault {

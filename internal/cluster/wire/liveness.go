@@ -63,6 +63,8 @@ type Load struct {
 	OtherDrainCount int `json:"-"`
 	// Capacity follows from the configured limit and the measured CPU and egress.
 	Capacity int `json:"capacity"`
+	// UnmeasuredCapacity is the part of Capacity that new rooms may not use, until the node has measured its latest joins.
+	UnmeasuredCapacity int `json:"-"`
 	// CapacityShortfall is how much lower it has recently been.
 	CapacityShortfall int  `json:"-"`
 	IsDraining        bool `json:"draining"`
@@ -112,6 +114,9 @@ func (l Load) GetUsedShare(addedCount int) float64 {
 
 // GetFreeCount returns the participants that the node has room for; it may be negative.
 func (l Load) GetFreeCount() int { return l.Capacity - l.ReservedCount - l.InheritedCount }
+
+// GetAdmissibleCount returns the part of GetFreeCount that is open to new rooms now.
+func (l Load) GetAdmissibleCount() int { return l.GetFreeCount() - l.UnmeasuredCapacity }
 
 // WitnessRequest asks a gateway or node whether it can reach the node at Address.
 type WitnessRequest struct {

@@ -155,7 +155,7 @@ func (w metricWriter) writeNode(status *control.Status) {
 		protectedCount += room.ProtectedCount
 		mediaCount += room.MediaCount
 	}
-	capacity, freeCount := status.Load.Capacity, status.Load.GetFreeCount()
+	capacity, freeCount := status.Load.Capacity, status.Load.GetAdmissibleCount()
 	if !status.IsReady {
 		capacity, freeCount = 0, 0
 	}
@@ -164,7 +164,7 @@ func (w metricWriter) writeNode(status *control.Status) {
 	w.writeMetric("sfu_media_participants", "Participants that have not joined as signalling-only.", float64(mediaCount))
 	w.writeMetric("sfu_protected_participants", "Participants with a checked path to a standby.", float64(protectedCount))
 	w.writeMetric("sfu_capacity_participants", "Participants that the node can carry; 0 while it is not ready.", float64(capacity))
-	w.writeMetric("sfu_free_participants", "Capacity left after the rooms' growth and standby duty.", float64(freeCount))
+	w.writeMetric("sfu_free_participants", "Capacity that new rooms can use now, after the rooms' growth and standby duty.", float64(freeCount))
 	w.writeMetric("sfu_undated_tokens_total", "Joins refused after a loss of the store, because their tokens have no iat.", float64(status.UndatedTokenCount))
 	w.writeMetric("sfu_refusals_total", "Rooms and joins refused for lack of capacity.", float64(status.RefusalCount))
 	w.writeMetric("sfu_rejoins_total", "Media sessions replaced by new ones.", float64(status.RejoinCount))

@@ -65,6 +65,9 @@ func TestSurgeIsAdmittedOnlyAsFarAsMeasuredCPUAllows(t *testing.T) {
 			clients = append(clients, startSurge(c, fmt.Sprint(index, "-"), []int{6}, 0, false)...)
 			c.Loop.RunFor(50 * time.Millisecond)
 		}
+		if isFull := placement.IsFull(c.Nodes[0].Node.GetStatus().Load); isFull != (test.maxParticipants == 0) {
+			t.Errorf("%s: IsFull is %t during the surge, expected %t", name, isFull, !isFull)
+		}
 		workers.CPUPerSession = test.cost
 		c.Loop.RunFor(25 * time.Second)
 		if count := len(listAdmitted(clients)); count < test.minCount || count > test.maxCount {

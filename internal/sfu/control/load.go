@@ -67,9 +67,10 @@ func (n *Node) getAdmissionLoad() wire.Load {
 }
 
 func (n *Node) getLoad() wire.Load {
+	resources := n.getResources()
 	load := wire.Load{
 		ParticipantCount: n.participantCount, ReservedCount: n.reservedCount, GrowthCount: n.hintedCount + n.growth.GetCount(n.loop.Now()),
-		Capacity:   n.getResources().GetRoomCapacity().Count,
+		Capacity:   resources.GetRoomCapacity().Count,
 		IsDraining: n.moves.IsDraining(), IsStalling: n.monitor.IsStalling(), IsMediaSilent: n.mediaPath.IsSilent(),
 		HasMediaFault: n.mediaPath.HasFault(), HasSizeSuspicion: n.mediaPath.HasSizeSuspicion(n.workers.GetLargePacketTime),
 		IsUnreliable:       n.mediaPath.IsUnreliable() || n.loop.Now() < n.unreliableUntil || n.monitor.HasRepeatedStalls(),
@@ -77,6 +78,7 @@ func (n *Node) getLoad() wire.Load {
 		IsRecovering:       n.isRecovering(), HasGateway: n.monitor.GetRunningTime().Sub(n.gatewayLossTime) > 2*maintenanceInterval,
 		AcknowledgementAge: n.mediaPath.GetAcknowledgementAge(),
 	}
+	load.UnmeasuredCapacity = max(0, load.Capacity-resources.GetSurgeCapacity().Count)
 	load.CapacityShortfall = n.capacities.GetRecentShortfall(load.Capacity)
 	n.store.ReportLoad(&load)
 	// A node claims no room until it has read its own record, so the gateways must prefer any other.

@@ -41,8 +41,8 @@ func (n *Node) checkRoomCapacity(sizeHint int) (expectedCount int, refusal *prot
 	if n.mediaPath.IsOutOfService() {
 		capacity = placement.Capacity{Resource: "faulty media path"}
 	}
-	// The room's own size does not count against the surge capacity, or an empty node would never take a large one.
-	return expectedCount, cmp.Or(capacity.Admit(load, expectedCount), resources.GetSurgeCapacity().Admit(load, 1))
+	// Only the usual size counts against the surge capacity, or an empty node would never take a large room.
+	return expectedCount, cmp.Or(capacity.Admit(load, expectedCount), resources.GetSurgeCapacity().Admit(load, min(expectedCount, placement.DefaultRoomSize)))
 }
 
 // A room that needsAdmission is released if its node does not suit a first join, so that the gateway places it by that
