@@ -120,6 +120,11 @@ func (b *Bridge) renewSubscription(o *origin, s *subscription, p *peer, demands 
 	}
 	if s.demands = demands; now.Sub(s.subscribeTime) >= subscribeInterval {
 		s.subscribeTime = now
-		b.sendMessage(p, &message{kind: kindSubscribe, originIndex: o.index, owner: o.owner, serial: o.serials.GetHighest()})
+		request := message{kind: kindSubscribe, originIndex: o.index, owner: o.owner}
+		// A replay could reach back before this owner's start, to pictures that its predecessor has forwarded.
+		if now.Sub(b.startTime) >= ReplayPeriod {
+			request.serial = o.serials.GetHighest()
+		}
+		b.sendMessage(p, &request)
 	}
 }
