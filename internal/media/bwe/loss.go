@@ -112,7 +112,7 @@ func (l *lossModel) updatePolicedTime(now eventloop.Time, delivered Bitrate) {
 	// A sender that follows a cut at once and loses packets without a probe has another cause of loss.
 	isContinuous := l.runsTrials && now < l.policedUntil
 	isSameRate := l.isPolicedRate(now, delivered)
-	if l.policedRate = delivered; !isSameRate || now.Sub(l.policedUntil) > 2*maxPolicedTime {
+	if l.policedRate = delivered; !isSameRate || now.Sub(l.policedUntil) > l.getPolicerTimeout() {
 		l.sameRateCount, l.policedTime = 0, min(l.policedTime, maxPolicedTime)
 	} else if now >= l.policedUntil {
 		l.sameRateCount++
@@ -122,7 +122,7 @@ func (l *lossModel) updatePolicedTime(now eventloop.Time, delivered Bitrate) {
 		if now >= l.policedUntil {
 			l.policedTime = min(2*l.policedTime, maxSteadyPolicedTime)
 		}
-	case now.Sub(l.policedUntil) > maxPolicedTime/2:
+	case now.Sub(l.policedUntil) > maxPolicedTime/2 && (l.runsTrials || l.sameRateCount == 0):
 		l.policedTime = minPolicedTime
 	case l.runsTrials && delivered < starvedCapacity:
 		// A probe costs a starved link almost nothing, and is its only way to recover.
@@ -132,6 +132,15 @@ func (l *lossModel) updatePolicedTime(now eventloop.Time, delivered Bitrate) {
 	case !isContinuous:
 		l.policedTime = min(2*l.policedTime, maxPolicedTime)
 	}
+}
+
+// getPolicerTimeout returns the time after policedUntil from which an excess starts a new backoff.
+// A remote encoder exceeds the policer only once its top layer starts, which the node delays.
+func (l *lossModel) getPolicerTimeout() time.Duration {
+	if l.runsTrials {
+		return 2 * maxPolicedTime
+	}
+	return maxSteadyPolicedTime
 }
 
 // isPolicedRate reports whether the rate delivered at an excess is that of the previous one.

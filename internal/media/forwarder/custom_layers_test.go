@@ -256,8 +256,22 @@ func measureLossyStall(t *testing.T, source protocol.Source, layers []uplink.Lay
 func TestScreenWithLimitedFECRarelyStalls(t *testing.T) {
 	expectedfailure.Mark(t, "the limit that keeps the upper layer from restarting leaves some frames to retransmission")
 	const duration = 40 * time.Second
-	if stall := measureLossyStall(t, protocol.SourceScreen, createScreenLayers(200*bwe.Kbps, 1200*bwe.Kbps), 3100*bwe.Kbps, duration); stall > duration/200 {
-		t.Errorf("expected a stall of at most 0.5%% of %v, actual %v", duration, stall)
+	for _, kbps := range []bwe.Bitrate{3100, 2750, 2500, 2050, 1400, 900, 500} {
+		if stall := measureLossyStall(t, protocol.SourceScreen, createScreenLayers(200*bwe.Kbps, 1200*bwe.Kbps), kbps*bwe.Kbps, duration); stall > duration/200 {
+			t.Fatalf("uplink of %d kbps: expected a stall of at most 0.5%% of %v, actual %v", kbps, duration, stall)
+		}
+	}
+}
+
+func TestScreenWithoutRoomForFECLowersItsBitrateInsteadOfStalling(t *testing.T) {
+	const duration, maxMeanStall = 40 * time.Second, 2 * time.Second
+	kbpsValues := []bwe.Bitrate{450, 500, 550, 2400, 2500, 2600}
+	var totalStall time.Duration
+	for _, kbps := range kbpsValues {
+		totalStall += measureLossyStall(t, protocol.SourceScreen, createScreenLayers(200*bwe.Kbps, 1200*bwe.Kbps), kbps*bwe.Kbps, duration)
+	}
+	if meanStall := totalStall / time.Duration(len(kbpsValues)); meanStall > maxMeanStall {
+		t.Errorf("expected a mean stall of at most %v in %v, actual %v", maxMeanStall, duration, meanStall)
 	}
 }
 
@@ -305,7 +319,6 @@ func TestQueueOverflowByAScreenDoesNotTurnOnFEC(t *testing.T) {
 }
 
 func TestUpperCameraLayersDoNotRestartRepeatedlyBehindAPolicer(t *testing.T) {
-	expectedfailure.Mark(t, "each probe passes on the policer's burst allowance, and restarts layers that do not fit")
 	const duration, maxKeyCount = time.Minute, 10
 	up := newLink(500*bwe.Kbps, 0)
 	up.Policer = 300 * time.Millisecond
@@ -380,7 +393,6 @@ func TestUndershootingEncoderNeedsFewKeyPicturesBehindAPolicerWithAShortBurst(t 
 }
 
 func TestSmallLayersNeedFewKeyPicturesBehindAPolicer(t *testing.T) {
-	expectedfailure.Mark(t, "the padding of small layers has no backoff, so it repeatedly starts a layer that does not fit")
 	const duration, maxKeyCount = 70 * time.Second, 10
 	for _, test := range []struct {
 		kbps        [3]bwe.Bitrate

@@ -31,7 +31,8 @@ const (
 	// MinLayerShare of its full bitrate is the lowest cap of an active layer.
 	MinLayerShare = 0.5
 	// topLayerDelay keeps the top camera layer off on an uplink that swings: a
-	// collapse under it fills the link's queue before the sender can react.
+	// collapse under it fills the link's queue before the sender can react. Behind a policer,
+	// every probe passes on the burst allowance, and would start that layer together with the one below.
 	topLayerDelay = 15 * time.Second
 	// A queue is the encoders' doing, and not a keyframe's, if the estimate is below
 	// overloadFactor times their bitrate. They then get drainShare of their budget until it is gone.
@@ -67,7 +68,7 @@ type encodingControl struct {
 	// isOverloaded means that the encoders are cut back until the queue that they built has drained.
 	isOverloaded bool
 	// shortTime is when the uplink last had no room for the top camera layer,
-	// or 0 if that has never coincided with a queue.
+	// or 0 if that has never coincided with a queue or a policer.
 	shortTime eventloop.Time
 	// tightTime is when the uplink last had no room for FEC.
 	tightTime eventloop.Time
@@ -218,7 +219,7 @@ func (c *encodingControl) fitTrack(now eventloop.Time, index int, encodings *[]p
 		fullBitrate := source.getDefaults()[layer].Bitrate
 		share := float64(budget-cost) / float64(fullBitrate)
 		if layer == profile.CameraLayerCount-1 {
-			if share < stopShare && (c.shortTime != 0 || c.uplink.steering.isDraining()) {
+			if share < stopShare && (c.shortTime != 0 || c.uplink.steering.isDraining() || c.uplink.steering.estimator.IsPoliced(now)) {
 				c.shortTime = now
 			}
 			isActive = isActive && now.Sub(c.shortTime) > topLayerDelay

@@ -25,9 +25,7 @@ const (
 
 const (
 	initialUplinkEstimate = 2 * bwe.Mbps
-	// minUplinkLimit stops every upper layer. A lower REMB would also starve the
-	// lowest one, because a browser paces video at that rate less its audio.
-	minUplinkLimit = 280 * bwe.Kbps
+	minUplinkLimit        = profile.MinUplinkLimit
 	// Under slowUplinkEstimate a sender that obeys the lowest limit drains its queue only slowly.
 	slowUplinkEstimate = minUplinkLimit * 3 / 2
 

@@ -35,15 +35,14 @@ func (s *Sender) fitCustomLayers() {
 		}
 	}
 	fraction := min(float64(max(surplus, 0))/float64(max(excess, 1)), 1)
-	cameraScale := s.getProtectedScale(s.repairBudget.bitrate)
+	spare := s.repairBudget.bitrate
 	for _, source := range sources {
+		var scale float64
+		scale, spare = source.getProtectedScale(spare)
 		for index := range source.layers {
 			layer := &source.layers[index]
 			budgeted, allowed := source.getBitrateRange(index)
-			layer.maxBitrate = budgeted + (allowed - budgeted).Scale(fraction)
-			if source == &s.camera {
-				layer.maxBitrate = layer.maxBitrate.Scale(cameraScale)
-			}
+			layer.maxBitrate = (budgeted + (allowed - budgeted).Scale(fraction)).Scale(scale)
 			// The application cannot be expected to reduce its pictures, so a large layer runs at the default layer's minimum.
 			height := source.Layers[index].Height
 			layer.minBitrate = min(getSimulcastLimits(min(height, source.getDefaultLayer(index).Height)).minBitrate, layer.maxBitrate)

@@ -12,7 +12,7 @@ const (
 	lossMemoryPackets = 500
 	// A gap of over maxRandomGap packets is an overflow of the link's queue, which FEC cannot repair.
 	maxRandomGap = 6
-	// From minOmittedLoss and minOmittedLossRTT, retransmissions alone stall a camera without temporal layers.
+	// From minOmittedLoss and minOmittedLossRTT, retransmissions alone stall a source without temporal layers.
 	minOmittedLoss    = 0.01
 	minOmittedLossRTT = 100 * time.Millisecond
 	// repairFactor is the FEC packets for each packet that is expected to be lost. More takes bitrate from the layers.
@@ -45,11 +45,11 @@ func (l *omittedLoss) addFeedback(feedbackCount uint8, results []bwe.PacketResul
 func (s *Sender) isSteered() bool { return s.receiverLimit != 0 && s.receiverLimit < bwe.MaxEstimate/2 }
 
 // pollMinRepairCount returns the FEC packets that a frame of mediaCount packets needs even if the node reports no loss.
-// The node reports loss only while FEC fits beside the layers. Without temporal layers, each frame of a camera would
-// otherwise wait for the retransmissions of all earlier ones. A screen has time for them.
+// The node reports loss only while FEC fits beside the layers. Without temporal layers, each frame would
+// otherwise wait for the retransmissions of all earlier ones.
 func (s *Sender) pollMinRepairCount(stream *stream, mediaCount int) (repairCount int) {
 	source, lossRate := stream.source, s.omittedLoss.rate
-	if lossRate >= minOmittedLoss && s.rtt >= minOmittedLossRTT && s.isSteered() && !source.hasTemporalLayers && source == &s.camera {
+	if lossRate >= minOmittedLoss && s.rtt >= minOmittedLossRTT && s.isSteered() && !source.hasTemporalLayers() && source != &s.fallback {
 		repairCount = min(int(math.Ceil(float64(mediaCount)*lossRate*repairFactor)), mediaCount)
 	}
 	layer := &source.layers[stream.rid]
@@ -57,18 +57,18 @@ func (s *Sender) pollMinRepairCount(stream *stream, mediaCount int) (repairCount
 	return repairCount
 }
 
-// getProtectedScale returns the share of their budgets at which the camera's layers fit the uplink together with that
-// FEC. spare is the bitrate that the budgets leave.
-func (s *Sender) getProtectedScale(spare bwe.Bitrate) float64 {
+// getProtectedScale returns the share of their budgets at which the source's layers fit the uplink together with that
+// FEC. spare is the bitrate that the budgets leave, and remainingSpare the part that this FEC leaves.
+func (v *videoSource) getProtectedScale(spare bwe.Bitrate) (scale float64, remainingSpare bwe.Bitrate) {
 	var media, repair bwe.Bitrate
-	for index := range s.camera.layers {
-		if layer := &s.camera.layers[index]; layer.isActive {
-			budgeted, _ := s.camera.getBitrateRange(index)
+	for index := range v.layers {
+		if layer := &v.layers[index]; layer.isActive {
+			budgeted, _ := v.getBitrateRange(index)
 			media, repair = media+budgeted, repair+budgeted.Scale(layer.repairRatio)
 		}
 	}
-	if repair == 0 || s.camera.hasTemporalLayers {
-		return 1
+	if repair == 0 || v.hasTemporalLayers() || !v.isPublished {
+		return 1, spare
 	}
-	return min(float64(max((media+spare).Scale(payloadShare), media))/float64(media+repair), 1)
+	return min(float64(max((media+spare).Scale(payloadShare), media))/float64(media+repair), 1), max(spare-repair, 0)
 }

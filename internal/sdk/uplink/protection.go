@@ -110,13 +110,15 @@ func (s *Sender) protectPacket(stream *stream, prefix []byte, packet storedPacke
 	if !packet.marker {
 		return
 	}
-	repairCount := s.pollMinRepairCount(stream, encoder.GetMediaCount())
+	minRepairCount := s.pollMinRepairCount(stream, encoder.GetMediaCount())
+	repairCount := minRepairCount
 	if codeRate := s.getCodeRate(stream.source, packet.isKeyframe); codeRate > 0 {
 		repairCount = max(repairCount, int(math.Round(float64(encoder.GetMediaCount())*codeRate/(1-codeRate))), 1)
 	}
 	if repairCount > 0 {
 		if s.config.HasCustomLayers && stream.source.isScreen {
-			repairCount = s.repairBudget.reservePackets(s.loop.Now(), repairCount, len(prefix)+len(packet.tail)+s.config.PacketOverhead)
+			// The layers have made room for minRepairCount.
+			repairCount = max(s.repairBudget.reservePackets(s.loop.Now(), repairCount, len(prefix)+len(packet.tail)+s.config.PacketOverhead), minRepairCount)
 		}
 		for index := range repairCount {
 			repair := s.pushPacket(stream, packet.timestamp)

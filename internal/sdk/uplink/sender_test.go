@@ -307,3 +307,15 @@ func FuzzHandleRTCP(f *testing.F) {
 		}
 	})
 }
+
+func TestApplicationEncodesOneKeyPictureToAddALayer(t *testing.T) {
+	u := newFastUplink(Config{HasCustomLayers: true, StartBitrate: 3 * bwe.Mbps})
+	active := protocol.Encoding{IsActive: true}
+	u.SetEncodings(protocol.Encodings{Camera: []protocol.Encoding{active, {}, {}}})
+	u.loop.RunFor(time.Second)
+	u.keyframeCount = 0
+	u.SetEncodings(protocol.Encodings{Camera: []protocol.Encoding{active, active, {}}})
+	if u.loop.RunFor(time.Second); u.keyframeCount != 1 || u.target.Bitrates[1] == 0 {
+		t.Errorf("expected 1 key picture and a bitrate for layer 1, actual %d and %v", u.keyframeCount, u.target.Bitrates)
+	}
+}

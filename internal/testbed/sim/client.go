@@ -53,7 +53,7 @@ func (s *simulation) newClient(member *scenario.Participant, partition *partitio
 	c.participant, err = harness.NewParticipant(harness.ParticipantConfig{
 		Environment: sdk.Environment{Loop: c.loop, Dialer: c, GatewayCount: s.plan.Scenario.Cluster.Gateways, Socket: c, Crypto: simcrypto.NewSuite(c.loop, c.random)},
 		Start:       startTime, Plan: s.plan, Member: member, Keyring: s.keyring, Pool: &c.shard.pool,
-		UplinkTransit: c.transit,
+		UplinkTransit: c.transit, NewClient: s.options.newClient,
 	})
 	return c, err
 }

@@ -7,10 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/sdk"
 	"github.com/curvato/steadycall/internal/testbed/checker"
 	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/internal/testbed/report"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
+	"github.com/curvato/steadycall/internal/testbed/synthetic"
 )
 
 func TestSpeakerIsHeardThroughAnOutageOfOnlyItsDownlink(t *testing.T) {
@@ -112,22 +114,30 @@ func TestMemberWhoseOutgoingDatagramsAreDroppedRejoinsWithinOneSecond(t *testing
 
 func TestCameraIsSeenThroughAnOutageOfOnlyItsDownlink(t *testing.T) {
 	t.Parallel()
-	checkCameraDuringDownlinkOutage(t, 15*time.Second)
+	checkCameraDuringDownlinkOutage(t, 15*time.Second, Options{})
 }
 
 func TestCameraIsSeenThroughALongOutageOfOnlyItsDownlink(t *testing.T) {
-	expectedfailure.Mark(t, "the video of a sender that gets no feedback freezes after about 19 s")
-	checkCameraDuringDownlinkOutage(t, 25*time.Second)
+	expectedfailure.Mark(t, "the video of a sender with libwebrtc's backoff that gets no feedback freezes after about 19 s")
+	checkCameraDuringDownlinkOutage(t, 25*time.Second, Options{})
 }
 
-func checkCameraDuringDownlinkOutage(t *testing.T, outageDuration time.Duration) {
+func TestGoCameraIsSeenThroughALongOutageOfOnlyItsDownlink(t *testing.T) {
+	t.Parallel()
+	checkCameraDuringDownlinkOutage(t, 25*time.Second, Options{newClient: func(environment sdk.Environment, config sdk.Config) synthetic.Client {
+		config.Uplink.HasCustomLayers = true
+		return sdk.New(environment, config)
+	}})
+}
+
+func checkCameraDuringDownlinkOutage(t *testing.T, outageDuration time.Duration, options Options) {
 	const startTime = 5 * time.Second
 	endTime := startTime + outageDuration
 	for seed := range 8 {
 		plan := buildPlan(t, fmt.Sprintf(`{seed: %d, duration: %s, links: {good: %s}, rooms: [{size: 2, max_tile_height: 180, links: good, join: {over: 0s}}]}`, seed, endTime, goodLink))
 		sender := plan.Participants[0]
 		sender.Down.Rate = scenario.RateSchedule{sender.Down.Rate[0], {At: startTime}}
-		run, err := Run(t.Context(), plan, Options{})
+		run, err := Run(t.Context(), plan, options)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -12,10 +12,12 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/sdk"
 	"github.com/curvato/steadycall/internal/testbed/checker"
 	"github.com/curvato/steadycall/internal/testbed/harness"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 	"github.com/curvato/steadycall/internal/testbed/sim/cpu"
+	"github.com/curvato/steadycall/internal/testbed/synthetic"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -46,6 +48,8 @@ type Options struct {
 	TracedRoom string
 	// maxUnshardedRoomSize replaces the constant in tests, which changes the result.
 	maxUnshardedRoomSize int
+	// newClient replaces sdk.New in tests.
+	newClient func(sdk.Environment, sdk.Config) synthetic.Client
 }
 
 // simulation is the state of one run. Partitions only read it.

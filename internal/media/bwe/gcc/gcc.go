@@ -35,6 +35,8 @@ const (
 type Config struct {
 	StartBitrate bwe.Bitrate
 	MinBitrate   bwe.Bitrate
+	// MinBackoffBitrate bounds the fall of the estimate while feedback is late. libwebrtc's is 0.
+	MinBackoffBitrate bwe.Bitrate
 	// HasPeriodicProbing probes every 5 s while the sender is application
 	// limited. Chromium enables it only for screen shares.
 	HasPeriodicProbing bool
@@ -175,7 +177,7 @@ func (e *Estimator) updateEstimate(now eventloop.Time) {
 	if isFeedbackLate {
 		estimate = min(estimate, e.estimate)
 		if now.Sub(e.lastBackoffTime) >= time.Second {
-			estimate, e.lastBackoffTime = min(estimate, e.estimate.Scale(backoffFactor)), now
+			estimate, e.lastBackoffTime = min(estimate, max(e.estimate.Scale(backoffFactor), e.MinBackoffBitrate)), now
 		}
 	}
 	e.estimate = max(estimate, e.MinBitrate)
