@@ -14,6 +14,8 @@ import (
 const (
 	// reorderDelay is how long audio waits for earlier packets. A node repairs none after 400 ms.
 	reorderDelay = 500 * time.Millisecond
+	// maxReorderCount packets of 20 ms last for reorderDelay.
+	maxReorderCount = 25
 	// maxAudioError is how far a packet can be from its capture time and still continue the previous one. A lower
 	// value improves lip sync, and corrects more often by a silence or a dropped packet.
 	maxAudioError = 15 * time.Millisecond
@@ -50,10 +52,35 @@ type audioState struct {
 	isDiscarding bool
 }
 
-// follows reports whether p is a later packet of the same spell of sound as other.
+// follows reports whether p is a later packet of the same spell of sound as other. A correction of the clock can set
+// the timestamps back, and a takeover the sequence numbers, so both must agree.
 func (p audioPacket) follows(other audioPacket) bool {
 	tickCount := int32(p.Timestamp - other.Timestamp)
-	return p.Slot == other.Slot && tickCount > 0 && tickCount < profile.AudioClockRate
+	return p.Slot == other.Slot && tickCount > 0 && tickCount < profile.AudioClockRate && int16(p.Sequence-other.Sequence) > 0
+}
+
+// isNumberedAfter reports whether one node has sent p shortly after other.
+func (p audioPacket) isNumberedAfter(other audioPacket) bool {
+	return p.Slot == other.Slot && p.Sequence-other.Sequence-1 < maxReorderCount
+}
+
+// correctEarlierTimes applies a step of the clock before the last of packets to the earlier ones from its node, unless
+// they continue the file. A node dates a stream by its arrival until its sender's first report.
+func correctEarlierTimes(packets []audioPacket, released audioPacket) {
+	last := len(packets) - 1
+	first := last
+	for first > 0 && packets[first].isNumberedAfter(packets[first-1]) {
+		first--
+	}
+	if first == last || first == 0 && packets[0].continues(released) {
+		return
+	}
+	packet, previous := packets[last], packets[last-1]
+	interval := time.Duration(int32(packet.Timestamp-previous.Timestamp)) * time.Second / profile.AudioClockRate
+	step := previous.captureTime + max(interval, opus.GetDuration(previous.Data)) - packet.captureTime
+	for index := first; index < last && step > maxAudioError; index++ {
+		packets[index].captureTime -= step
+	}
 }
 
 // queueAudio discards what was captured before noticeTime.
@@ -63,13 +90,7 @@ func (t *track) queueAudio(packet audioPacket, noticeTime time.Duration) {
 		index--
 	}
 	pending := slices.Insert(t.audio.pending, index, packet)
-	// A node dates a new stream by its arrival, and corrects that at its sender's first report.
-	if index > 0 && !pending[0].continues(t.audio.previous) && packet.captureTime < pending[index-1].captureTime-maxAudioError {
-		for earlier := index - 1; earlier >= 0 && pending[earlier+1].follows(pending[earlier]); earlier-- {
-			tickCount := int32(packet.Timestamp - pending[earlier].Timestamp)
-			pending[earlier].captureTime = packet.captureTime - time.Duration(tickCount)*time.Second/profile.AudioClockRate
-		}
-	}
+	correctEarlierTimes(pending[:index+1], t.audio.previous)
 	t.audio.pending = slices.DeleteFunc(pending, func(held audioPacket) bool { return held.captureTime < noticeTime })
 }
 

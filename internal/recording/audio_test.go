@@ -93,3 +93,30 @@ func TestScreenAudioIsAccountedForFromTheStartOfItsShare(t *testing.T) {
 		t.Errorf("the unproven periods of the %s are %v, expected %v", track.Source, track.Unproven, expected)
 	}
 }
+
+func TestLateSpeechTakesTheCorrectedClockOfANewOwner(t *testing.T) {
+	const latency, takeoverTime = 400 * time.Millisecond, 3 * time.Second
+	for _, reportDelay := range []time.Duration{frameInterval, 300 * time.Millisecond, time.Second} {
+		f := startFixture(t, speaker)
+		f.runFor(time.Second, nil)
+		f.runFor(4*time.Second, func() {
+			audio := newAudio(1, f.now-latency)
+			if f.now >= takeoverTime {
+				audio.Sequence += 1000
+			}
+			// The SDK's timestamps follow a large step of the capture times.
+			if f.now >= takeoverTime && f.now < takeoverTime+reportDelay {
+				dated := newAudio(1, f.now)
+				audio.CaptureTime, audio.Timestamp = dated.CaptureTime, dated.Timestamp
+			}
+			f.addInput(audio)
+		})
+		track := f.finishRecording().Tracks[0]
+		if reportDelay >= reorderDelay {
+			// The misdated packets are in the file by then. The gaps are their true time, and that of the discarded ones.
+			checkGaps(t, track.Gaps, Gap{2600, 3000, GapLost}, Gap{3600, 4000, GapLost})
+		} else if count := f.checkTimes(track, 0); count != 200 || len(track.Gaps) > 0 {
+			t.Errorf("with a reportDelay of %s the file has %d packets and the gaps %v, expected 200 and none", reportDelay, count, track.Gaps)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,6 +52,8 @@ type recorder struct {
 	overflow chan struct{}
 	// inputTime is the arrival of the latest handled input, on the session's clock.
 	inputTime time.Duration
+	// closeTime is the arrival of client.Closed on that clock, or 0.
+	closeTime time.Duration
 	// isStopped means that the recorder's leave has ended the recording, so that no recorder continues it.
 	isStopped bool
 }
@@ -93,10 +96,13 @@ func (r *recorder) queueInput(value any) {
 
 func (r *recorder) getElapsedTime() time.Duration { return client.ReadClock().Sub(r.session.startTime) }
 
+// getEndTime returns the arrival of the stop, if any. A slow disk delays its handling, and no report arrives meanwhile.
+func (r *recorder) getEndTime() time.Duration { return cmp.Or(r.closeTime, r.getElapsedTime()) }
+
 // run records until the recording is stopped, fails, or ctx ends. The recorder has then left the room.
 func (r *recorder) run(ctx context.Context) error {
 	endReason, err := r.writeInputs(ctx)
-	endTime := r.getElapsedTime()
+	endTime := r.getEndTime()
 	finished := make(chan error)
 	go func() { finished <- r.session.finish(endTime, endReason, err) }()
 	leaveContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
@@ -162,6 +168,7 @@ func (r *recorder) writeInputs(ctx context.Context) (endReason string, err error
 			return "", errSlowDisk
 		case next := <-r.inputs:
 			if event, isClosed := next.value.(client.Closed); isClosed {
+				r.closeTime = max(next.arrivalTime.Sub(r.session.startTime), r.session.tickTime)
 				return r.explainEnd(event)
 			}
 			err = r.handleInput(next)

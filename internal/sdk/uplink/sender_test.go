@@ -218,6 +218,18 @@ func TestLateStreamSendsItsFirstReportAtOnce(t *testing.T) {
 	}
 }
 
+func TestLateStreamReportsSeveralTimesASecond(t *testing.T) {
+	u := newTestUplink(Config{}, 0, scenario.RateStep{Rate: 10 * bwe.Mbps})
+	u.SetPublishing(protocol.Publishing{Microphone: true})
+	for range 100 {
+		u.loop.RunFor(20 * time.Millisecond)
+		u.SendAudio(&AudioFrame{CaptureTime: u.loop.Now().Add(-400 * time.Millisecond), Data: []byte("late")})
+	}
+	if u.reportCount < 6 {
+		t.Errorf("expected at least 6 reports in 2 s, actual %d", u.reportCount)
+	}
+}
+
 func TestNACKIsAnsweredOncePerRTT(t *testing.T) {
 	u := newFastUplink(Config{})
 	u.dropsPackets = true

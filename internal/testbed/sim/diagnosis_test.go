@@ -154,8 +154,8 @@ func TestRecordNamesTheFailedNode(t *testing.T) {
 					t.Errorf("%s: expected one takeover from another node than %s and nothing else, actual %+v", call.identity, call.Node, call.Summary)
 				}
 				expectFigure(t, "failoverGapMs", call.FailoverGapMillis, 400, 390)
-				// The standby lacks up to 8 s: 5 s between replicas, and 1 s each for a sample, a poll and a replication.
-				expectFigure(t, "measuredMs", &call.MeasuredMillis, float64(call.DurationMillis-4500), 4500)
+				// The standby lacks up to 2 s, and a call without a takeover as much.
+				expectFigure(t, "measuredMs", &call.MeasuredMillis, float64(call.DurationMillis-2250), 2250)
 			}
 		})
 	}
