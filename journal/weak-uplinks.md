@@ -114,3 +114,5 @@ Each such frame of the lower layer takes 10 to 20 KB, so the slow link carries a
 | 1% | Other |
 
 Only padding, or a reported estimate that follows the sent rate, would meet that bound. Neither shows the user anything more, so neither was built.
+
+**Beside a TCP upload.** In a trace of one failing room, the viewer's stalls were all in the first 2 s of the flow. Its queue of 300 ms and the path put the delay at 395 ms for p95, against a deadline of 400 ms, so the node withholds frames that any loss delays. The senders were already at their lowest layers. Nothing was changed.
