@@ -26,6 +26,8 @@ Tests had been loosened after they failed, without a change of the product (K52 
 | `hasSpread` (K59) | Any later fault of one gateway skipped the check for revivals. | Only faults of every gateway do. `TestRevivalInADestroyedRoom` has both cases. |
 | Promise 4 in the search | Each node alone | Also all nodes together. `load` cannot do that, since it sees arrival times. |
 
+An independent tester (a model) read these changes, and found them **weaker** on a busy machine. The counters cover all of its cores. At 25% pressure a gap of 1.3 s passes, and so does any needless rejoin, where the old check needed late timers. The count of ticks for a rejoin request held on any host; `test/web/rejoin-deadline.test.js` still holds it in virtual time. In the burst test a `reconnecting` now also passes after a gap in the media. In the gateway failure of `recovery.test.js`, the required frame became a gap of at most 1 s. `CHECK_SPEED_GOALS=1` subtracts nothing.
+
 The strict forms of `rejoin`, `call`, `second-failure` and `recovery` each passed 20 of 20 runs on three cores that simulations shared for half of the time, at a machine load of 20 to 90. One gap needed the subtraction: 1,370 ms, with 795 ms of stalls.
 
 ## Marked tests that passed (K64)

@@ -19,6 +19,8 @@ type cachedDisk struct {
 	contents sync.Map
 	// mediaErr fails the syncs of media files.
 	mediaErr error
+	// gate holds every sync while it is locked.
+	gate sync.RWMutex
 }
 
 type cachedFile struct {
@@ -27,6 +29,8 @@ type cachedFile struct {
 }
 
 func (f cachedFile) Sync() error {
+	f.disk.gate.RLock()
+	defer f.disk.gate.RUnlock()
 	if f.disk.mediaErr != nil && filepath.Ext(f.Name()) == ".webm" {
 		return f.disk.mediaErr
 	}
@@ -87,6 +91,23 @@ func TestFailedSyncIsAGapAndDelaysTheWrites(t *testing.T) {
 	for _, track := range f.readManifest().Tracks {
 		if len(track.Gaps) == 0 || track.Gaps[0].StartMillis > 3020 || track.Gaps[0].Reason != GapLost {
 			t.Errorf("the %s has the gaps %v, expected a loss from the sync at 3 s", track.Source, track.Gaps)
+		}
+	}
+}
+
+func TestSlowSyncBlocksNoInput(t *testing.T) {
+	f, disk := startOnCachedDisk(t)
+	f.runFor(1500*time.Millisecond, f.sendMedia)
+	disk.gate.Lock()
+	f.isDiskSlow = true
+	f.runFor(4500*time.Millisecond, f.sendMedia)
+	if delay := f.getWriteDelay(startTime.Add(f.now)); delay != 4*time.Second {
+		t.Errorf("the write delay is %s, expected 4s", delay)
+	}
+	disk.gate.Unlock()
+	for _, track := range f.finishRecording().Tracks {
+		if count := f.checkTimes(track, 0); count != 300 {
+			t.Errorf("the %s has %d frames, expected 300", track.Source, count)
 		}
 	}
 }

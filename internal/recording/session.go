@@ -6,8 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/curvato/steadycall/client"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/sdk"
@@ -49,6 +47,8 @@ type session struct {
 	audienceCount int
 	// tickTime is that of the latest tick.
 	tickTime, nextFlushTime time.Duration
+	// checkpoint is the one in progress, or nil.
+	checkpoint *checkpoint
 	// storedTime is the client.Time until which the disk has the files and the manifest. Other goroutines read it.
 	storedTime atomic.Int64
 }
@@ -167,21 +167,14 @@ func (s *session) handleTick(now time.Duration) (err error) {
 			err = cmp.Or(err, s.removeMember(m))
 		}
 	}
-	if err != nil || now < s.nextFlushTime {
+	if s.checkpoint != nil && len(s.checkpoint.done) > 0 {
+		err = cmp.Or(err, s.waitForCheckpoint())
+	}
+	if err != nil || s.checkpoint != nil || now < s.nextFlushTime {
 		return err
 	}
 	s.nextFlushTime = now + flushInterval
-	// A file system commits concurrent syncs together.
-	var flushes errgroup.Group
-	for _, m := range s.members {
-		for _, t := range m.tracks {
-			flushes.Go(t.flush)
-		}
-	}
-	if err := flushes.Wait(); err != nil {
-		return err
-	}
-	return s.writeManifest(now)
+	return s.startCheckpoint(now)
 }
 
 // noteAudioLimits lists the times at which the nodes may have left out a source.
@@ -209,7 +202,7 @@ func (s *session) noteAudioLimits(now time.Duration) {
 	}
 }
 
-func (s *session) writeManifest(now time.Duration) error {
+func (s *session) updateManifest(now time.Duration) {
 	s.manifest.DurationMillis, s.manifest.Tracks = now.Milliseconds(), make([]*Track, 0, len(s.tracks))
 	for _, t := range s.tracks {
 		// A node can still forward a member that has left before the recorder's join.
@@ -218,15 +211,11 @@ func (s *session) writeManifest(now time.Duration) error {
 		}
 	}
 	s.manifest.Gaps = s.coverage.listGaps(now)
-	if err := s.directory.writeManifest(&s.manifest); err != nil {
-		return err
-	}
-	s.storedTime.Store(int64(s.startTime.Add(now)))
-	return nil
 }
 
 // finish completes the files and the manifest. It returns failure, or else its own first error.
 func (s *session) finish(now time.Duration, endReason string, failure error) error {
+	failure = cmp.Or(failure, s.waitForCheckpoint())
 	for _, t := range s.tracks {
 		failure = cmp.Or(failure, t.finish())
 	}
@@ -234,5 +223,6 @@ func (s *session) finish(now time.Duration, endReason string, failure error) err
 	if s.manifest.Status, s.manifest.EndReason = StatusComplete, endReason; failure != nil {
 		s.manifest.Status, s.manifest.EndReason = StatusFailed, failure.Error()
 	}
-	return cmp.Or(failure, s.writeManifest(now))
+	s.updateManifest(now)
+	return cmp.Or(failure, s.directory.writeManifest(&s.manifest))
 }

@@ -43,6 +43,8 @@ type fixture struct {
 	sequence uint16
 	// isCutOff stops the packets of activity reports, of which the node otherwise sends one at each tick.
 	isCutOff bool
+	// isDiskSlow lets time pass during a checkpoint.
+	isDiskSlow bool
 }
 
 func startFixture(t *testing.T, members ...protocol.Member) *fixture {
@@ -78,6 +80,9 @@ func (f *fixture) runFor(duration time.Duration, sendFrames func()) {
 			}
 			f.chooseTiles(f.now)
 			f.err = errors.Join(f.err, f.handleTick(f.now))
+			if !f.isDiskSlow {
+				f.err = errors.Join(f.err, f.waitForCheckpoint())
+			}
 		}
 	}
 }

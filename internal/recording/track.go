@@ -50,7 +50,7 @@ func (t *track) flush() error {
 	if t.writer == nil {
 		return nil
 	}
-	t.failure = cmp.Or(t.failure, t.writer.Sync())
+	t.failure = cmp.Or(t.failure, t.writer.Flush())
 	t.DurationMillis = t.writer.GetDuration().Milliseconds()
 	return t.failure
 }

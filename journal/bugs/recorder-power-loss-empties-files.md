@@ -6,6 +6,8 @@
 
 **Fix.** Each second's flush syncs the changed files, concurrently, and then the manifest and its directory. A failed sync lists everything since the previous one as `lost`. The tester's run now lacks the last 1.1 and 1.6 s.
 
-**Cost.** One `fsync` a second for each changed file, and two for each room. The recorder's queue holds the frames meanwhile, so a slow disk makes the flushes rarer.
+**Cost.** One `fsync` a second for each changed file, and two for each room. A slow disk makes the flushes rarer.
+
+**A regression of this fix,** found by another independent tester (a model). The syncs first ran on the recorder's loop. At 0.7 to 1.5 s each, a new camera was subscribed up to 3.3 s late, and at a limit of 5 s two recorders replaced each other. The syncs now run beside the loop, and the limit is 10 s (`TestSlowSyncBlocksNoInput`).
 
 **Tests.** `TestPowerLossKeepsWhatTheManifestLists`, `TestFailedSyncIsAGapAndDelaysTheWrites`.

@@ -4,7 +4,7 @@
 
 **Cause.** The SDK acknowledged media and statuses while the writer was blocked, and the successor's gap started at the latest such sign.
 
-**Fix.** The gap starts at what the disk is known to have. Each `applied` of a recorder has `writeDelayMs`, by which the owner dates it back. Acknowledged media no longer proves anything about the disk. Beyond 5 s of delay, the recorder counts as one without media: members see that, and another may replace it.
+**Fix.** The gap starts at what the disk is known to have. Each `applied` of a recorder has `writeDelayMs`, by which the owner dates it back. Acknowledged media no longer proves anything about the disk. Beyond 10 s of delay, the recorder counts as one without media: members see that, and another may replace it.
 
 **Rejected.** A recorder that leaves at once when its disk stalls needs no protocol, but loses media in a stall that its queue now covers.
 

@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"io/fs"
 	"time"
 
 	"github.com/at-wat/ebml-go"
@@ -121,17 +122,38 @@ func (w *Writer) Flush() error {
 	return w.writeHeader(unknownSize, 0)
 }
 
-// Sync flushes, and waits until the disk has the file. If that fails, the frames since the previous Sync count as lost.
-func (w *Writer) Sync() error {
-	if err := w.Flush(); err != nil || !w.needsSync {
-		return err
+// PendingSync makes the frames durable that were stored at its creation.
+type PendingSync struct {
+	file     File
+	duration time.Duration
+	// Err is the result of Run.
+	Err error
+}
+
+// NeedsSync reports whether frames have been stored since the latest PendingSync.
+func (w *Writer) NeedsSync() bool { return w.needsSync }
+
+// PrepareSync returns the PendingSync of the stored frames. Pass it to CompleteSync after its Run.
+func (w *Writer) PrepareSync() *PendingSync {
+	w.needsSync = false
+	return &PendingSync{file: w.file, duration: w.storedDuration}
+}
+
+// Run waits for the disk. It may be concurrent with the Writer's methods, of which Close syncs by itself.
+func (p *PendingSync) Run() {
+	if err := p.file.Sync(); !errors.Is(err, fs.ErrClosed) {
+		p.Err = err
 	}
-	if err := w.file.Sync(); err != nil {
-		w.storedDuration = w.syncedDuration
-		return err
+}
+
+// CompleteSync returns the error of pending. After one, the frames since the previous sync count as lost.
+func (w *Writer) CompleteSync(pending *PendingSync) error {
+	if pending.Err != nil {
+		w.storedDuration, w.cluster.SimpleBlock = w.syncedDuration, nil
+	} else {
+		w.syncedDuration = pending.duration
 	}
-	w.syncedDuration, w.needsSync = w.storedDuration, false
-	return nil
+	return pending.Err
 }
 
 // Close flushes, adds the cues, and closes the file. It attempts each step even if an earlier one fails.

@@ -74,7 +74,7 @@ func TestRecorderWithAHungDiskIsReplacedFromItsLastWrite(t *testing.T) {
 		m.Loop.RunFor(10 * time.Second)
 		hangTime := m.Loop.Now()
 		m.Loop.RunEvery(10*time.Millisecond, func() { recorder.WriteDelay = m.Loop.Now().Sub(hangTime) })
-		m.WaitUntil(10*time.Second, "a guest sees the stall", func() bool { return m.guests[0].RoomState.IsRecorderStalled })
+		m.WaitUntil(15*time.Second, "a guest sees the stall", func() bool { return m.guests[0].RoomState.IsRecorderStalled })
 		m.Loop.RunFor(15 * time.Second)
 		successor := m.waitForRecorder(m.serveRecordings(), 1, takeoverDeadline)
 		m.WaitUntil(2*time.Second, "the successor has a status", func() bool { return successor.RecorderStatus.PredecessorAgeMillis != 0 })

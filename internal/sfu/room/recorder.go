@@ -18,8 +18,9 @@ const (
 	recorderTakeoverTimeout, recorderTimeout = 2 * time.Second, 4 * time.Second
 	// After recorderMediaTimeout without media, another recorder may replace one that still has signalling.
 	recorderMediaTimeout = 3500 * time.Millisecond
-	// A recorder whose disk is over maxRecorderWriteDelay behind counts as one without media.
-	maxRecorderWriteDelay = 5 * time.Second
+	// A recorder whose disk is over maxRecorderWriteDelay behind counts as one without media. That delay peaks at
+	// the time of six syncs, so a lower limit replaces recorders whose disks are only slow.
+	maxRecorderWriteDelay = 10 * time.Second
 	// A recorder that still answers after recorderStallTimeout without media is stalled. A silent one loses its entry instead.
 	recorderStallTimeout = 2 * time.Second
 	// aliveWriteInterval is how often roster.RecorderTimes.AliveTime is stored. After a change of the owner, the gap

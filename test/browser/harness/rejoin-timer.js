@@ -12,6 +12,11 @@ const MAX_REQUEST_DELAY_MS = 1000;
  * @param {() => unknown} injectFault
  */
 export async function assertRejoinRequests(context, clients, injectFault) {
+  // A rejoin that is in progress would repeat its request.
+  for (const client of clients)
+    await client.waitUntil(`${client.identity} is connected`, () =>
+      client.page.evaluate(() => probe.room.state === 'connected'),
+    );
   const startTime = Date.now();
   await injectFault();
   const faultTime = Date.now();

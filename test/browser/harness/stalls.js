@@ -24,6 +24,8 @@ setInterval(() => samples.push(readSample()), SAMPLE_INTERVAL_MS).unref();
  * @param {number} endTime
  */
 export function measureStall(startTime, endTime) {
+  // On an idle machine, this enforces every limit in full.
+  if (process.env.CHECK_SPEED_GOALS) return 0;
   samples.push(readSample());
   let stallMs = 0;
   for (const [index, sample] of samples.slice(1).entries()) {
