@@ -20,3 +20,5 @@ The previous release changes those bits at random, so the count has a prefix of 
 
 **What remains.** A snapshot of a volume or a virtual machine keeps the creation times, and so does a file that is overwritten in place. For those the argument holds, and the two marked tests stay.
 A directory of the previous release has no recorded time until its member restarts.
+
+An independent tester (a model) found that a gateway which has kept running confirmed only 13 of 19 moves. Gateways are not registered, so nothing awaits it. The manual therefore asks for a node, which confirmed 5 of 5.

@@ -6,6 +6,6 @@
 
 **Fix.** It ends at the stop's arrival.
 
-**Still open.** The syncs run on the loop that subscribes, so a new video starts up to three syncs late, as a listed gap. From about 1 s for each sync, recorders replace each other. Moving the syncs to a goroutine was not attempted.
+The syncs themselves [now run beside the loop](recorder-power-loss-empties-files.md).
 
 **Tests.** `TestRecordingEndsAtTheArrivalOfItsStop` in `internal/recording`.

@@ -34,7 +34,7 @@ test('a member reloads the page after its token has expired', async (context) =>
   await page.evaluate((expiringToken) => {
     const saved = JSON.parse(String(sessionStorage.getItem('return')));
     sessionStorage.setItem('return', JSON.stringify({ ...saved, token: expiringToken }));
-    history.replaceState({ token: expiringToken }, '');
+    history.replaceState(null, '', location.href.replace(saved.token, expiringToken));
   }, token);
   await expiry;
 

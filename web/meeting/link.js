@@ -24,10 +24,7 @@ const DEVICE_SOURCES = /** @type {const} */ (['microphone', 'camera']);
 export function parseMeetingLink(href) {
   const parameters = new URLSearchParams(new URL(href).hash.slice(1));
   const token = parameters.get('token')?.trim();
-  if (!token)
-    throw new Error(
-      'The address has no #token=… part. Open the complete link from your invitation, or ask a host for one.',
-    );
+  if (!token) throw new Error('The address has no #token=… part. Open the complete link from your invitation.');
   const gatewayUrls = [new URL('.', href).href, ...(parameters.get('gateways')?.split(',') ?? [])];
   const claims = decodeClaims(token);
   return {
@@ -38,30 +35,6 @@ export function parseMeetingLink(href) {
     name: String(claims.name ?? ''),
     canPublish: claims.rights?.publish === true,
   };
-}
-
-/**
- * Moves the token from the address bar to the history entry, which a reload keeps. Whoever opened a copy of the
- * address would otherwise join with this member's identity, and replace it.
- * @param {MeetingLink} link
- */
-export function hideToken({ token }) {
-  const parameters = new URLSearchParams(location.hash.slice(1));
-  parameters.delete('token');
-  history.replaceState(
-    { token },
-    '',
-    `${location.pathname}${location.search}${String(parameters) && `#${parameters}`}`,
-  );
-}
-
-/** Returns the page's address with the token that `hideToken` has removed. */
-export function getFullAddress() {
-  const address = new URL(location.href);
-  const parameters = new URLSearchParams(address.hash.slice(1));
-  if (parameters.has('token') || !history.state?.token) return address.href;
-  address.hash = String(new URLSearchParams([['token', history.state.token], ...parameters]));
-  return address.href;
 }
 
 /**
@@ -84,11 +57,10 @@ async function fetchPageHeaders() {
 /** Returns the meeting's address at this page's gateway, or else at another that answers, or undefined. */
 export async function findReachableAddress() {
   if (await fetchPageHeaders()) return location.href;
-  const address = getFullAddress();
-  const { gatewayUrls } = parseMeetingLink(address);
+  const { gatewayUrls } = parseMeetingLink(location.href);
   const gatewayUrl = await Promise.any(gatewayUrls.slice(1).map(probeGateway)).catch(() => undefined);
   if (!gatewayUrl) return undefined;
-  const parameters = new URLSearchParams(new URL(address).hash.slice(1));
+  const parameters = new URLSearchParams(location.hash.slice(1));
   parameters.set('gateways', gatewayUrls.join(','));
   // Another origin has its own localStorage.
   for (const source of DEVICE_SOURCES) if (!listEnabledSources().includes(source)) parameters.set(source, 'off');

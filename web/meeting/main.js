@@ -7,9 +7,7 @@ import { getElement, setText, setVisible, showScreen } from './dom.js';
 import {
   checkExpiry,
   findReachableAddress,
-  getFullAddress,
   getReturnToken,
-  hideToken,
   importDisabledSources,
   parseMeetingLink,
   setReturnToken,
@@ -36,11 +34,8 @@ function showEnd(title, detail, canRejoin) {
 }
 
 async function runMeeting() {
-  const link = parseMeetingLink(getFullAddress());
+  const link = parseMeetingLink(location.href);
   importDisabledSources();
-  hideToken(link);
-  // A navigation to the same address replaces the history entry, and loads no page.
-  addEventListener('popstate', () => getFullAddress().includes('token=') || hideToken(link));
   document.title = `${link.room} · Steadycall`;
   room.localParticipant.rights.publish = link.canPublish;
   const devices = new Devices(room, (message) => {

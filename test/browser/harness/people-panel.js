@@ -11,9 +11,10 @@ export const waitForSettledPanel = () => sleep(600);
  * @param {string} selector
  */
 export async function clickPanelButton(page, selector) {
-  await page.click(selector);
-  while ((await page.$eval('#host-status', ({ textContent }) => textContent)) === SHIFTED_LIST_MESSAGE) {
-    await waitForSettledPanel();
+  for (let clickCount = 0; clickCount < 5; clickCount++) {
     await page.click(selector);
+    if ((await page.$eval('#host-status', ({ textContent }) => textContent)) !== SHIFTED_LIST_MESSAGE) return;
+    await waitForSettledPanel();
   }
+  throw new Error(`the panel has ignored 5 clicks on ${selector}`);
 }
