@@ -60,6 +60,12 @@ After one node's failure, none of 464 affected clients restarted ICE, in those r
 - **Seed 4400426** kills both nodes while the store's leader is throttled.
 - The misses of convergence are late echoes of data messages, after about 200 from one member. They were not traced.
 
+A later search had 40 schedules for each of the 64 combinations of the options, from seed 944000000 in steps of 1,000. Of those 2,560, 16 missed promise 3. Their minimized forms have at least two faults,
+and 15 wipe or roll back every disk of the store. The other throttles a node after two partitions, and was not traced. Nor were the 38 misses of convergence, most of them late data messages.
+
+A further 840 simulations had one fault each: 12 actions on a node, a zone or a region, for 0.7 to 8 s, on mixed links. None missed promise 3, and two [rewound a tile](bugs/relay-replay-rewinds-after-two-takeovers.md).
+Sixteen of `region-loss.yaml` at a quarter of its size, with the fault in a surge at 14 s, had no violation either.
+
 ## Costs and wrong turns
 
 - A path that has really failed gets its ICE restart a round trip and 250 ms later.
