@@ -47,7 +47,9 @@ type Clock struct {
 	// AnchorTime is on the sender's clock if HasReport, and otherwise on the node's.
 	AnchorTime      eventloop.Time
 	AnchorTimestamp int64
-	HasReport       bool
+	// AnchorShift is the part of AnchorTime that ShiftAnchor has added since the anchor was set.
+	AnchorShift time.Duration
+	HasReport   bool
 	// IsInherited means that the report is from a replica, so that only packets can bound the sender's offset.
 	IsInherited bool
 	// FirstReportedTimestamp is the lowest timestamp whose capture time was first computed from a report.
@@ -66,7 +68,7 @@ func (c *Clock) unwrapTimestamp(sendTime eventloop.Time, timestamp uint32) int64
 func (c *Clock) HandlePacket(sendTime eventloop.Time, timestamp uint32) int64 {
 	unwrapped := c.unwrapTimestamp(sendTime, timestamp)
 	if !c.HasReport && (c.AnchorTime == 0 || sendTime < c.GetCaptureTime(unwrapped)) {
-		c.AnchorTime, c.AnchorTimestamp = sendTime, unwrapped
+		c.AnchorTime, c.AnchorTimestamp, c.AnchorShift = sendTime, unwrapped, 0
 	}
 	if earliness := c.GetCaptureTime(unwrapped).Sub(sendTime); c.IsInherited && (earliness > 0 || !c.Sender.IsOffset) {
 		c.Sender.Offset, c.Sender.IsOffset = c.Sender.Offset-earliness, true
@@ -81,14 +83,19 @@ func (c *Clock) HandleReport(sendTime eventloop.Time, info rtppacket.SenderInfo)
 	}
 	reportTime, timestamp := info.NTPTime.ToTime().Add(c.Sender.Correction), c.unwrapTimestamp(sendTime, info.Timestamp)
 	if c.HasReport {
-		// The report's arrival shows which of the two clocks has stepped.
-		step := c.GetCaptureTime(timestamp).Sub(reportTime.Add(c.Sender.Offset))
+		// Only two reports show a step, since AnchorShift is an estimate. The arrival shows which of the two clocks has stepped.
+		step := c.GetCaptureTime(timestamp).Sub(reportTime.Add(c.Sender.Offset)) - c.AnchorShift
 		if delay := sendTime.Sub(reportTime.Add(c.Sender.Offset)); step.Abs() > minClockStep && (delay-step).Abs() < delay.Abs() {
 			c.Sender.Correction, reportTime = c.Sender.Correction+step, reportTime.Add(step)
 		}
 	}
-	c.AnchorTime, c.AnchorTimestamp, c.HasReport, c.IsInherited = reportTime, timestamp, true, false
+	c.AnchorTime, c.AnchorTimestamp, c.AnchorShift, c.HasReport, c.IsInherited = reportTime, timestamp, 0, true, false
 	c.Sender.HandleReport(sendTime, c.AnchorTime)
+}
+
+// ShiftAnchor adds step to the stream's capture times until the anchor is next set.
+func (c *Clock) ShiftAnchor(step time.Duration) {
+	c.AnchorTime, c.AnchorShift = c.AnchorTime.Add(step), c.AnchorShift+step
 }
 
 // GetCaptureTime returns the time of an unwrapped timestamp on the node's clock.

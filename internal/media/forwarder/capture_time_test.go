@@ -1,12 +1,14 @@
 package forwarder_test
 
 import (
+	"encoding/binary"
 	"testing"
 	"time"
 
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/media/profile"
 	"github.com/curvato/steadycall/internal/media/rtppacket"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sdk/uplink"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -52,6 +54,54 @@ func TestReportWithSlowTimestampDuringAPauseDoesNotShiftLaterAudio(t *testing.T)
 		call.loop.RunFor(3 * time.Second)
 		receiver.expectAudioClockErrors(firstIndex, 20*time.Millisecond)
 	}
+}
+
+// A sender stalls, and its backlog of audio and its next report then wait in a queue. A correction of the sender's clock
+// would move each video stream at its own next report, and misorder the frames of a tile's streams meanwhile.
+func TestQueuedReportAfterASenderStallCorrectsNoClock(t *testing.T) {
+	const stall, queueDelay, frameInterval = 300 * time.Millisecond, 250 * time.Millisecond, time.Second / audioFrameRate
+	call := newTestCall(t)
+	speaker := call.addClient(clientConfig{up: goodLink, down: goodLink})
+	speaker.participant.SetPublishing(protocol.Publishing{Microphone: true})
+	speaker.sender.SetPublishing(protocol.Publishing{Microphone: true})
+	recorder := call.addClient(clientConfig{capabilities: datedRecorderCapabilities, up: goodLink, down: goodLink})
+	var latest rtppacket.Packet
+	speaker.interceptRTP = func(data []byte) []byte {
+		var packet rtppacket.Packet
+		if packet.Parse(data) == nil && packet.PayloadType == profile.PayloadTypeOpus {
+			latest = packet
+		}
+		return data
+	}
+	captureTime := call.loop.Now()
+	sendDueFrames := func() {
+		for ; captureTime <= call.loop.Now(); captureTime = captureTime.Add(frameInterval) {
+			data := append(binary.BigEndian.AppendUint64(nil, uint64(captureTime)), make([]byte, 72)...)
+			speaker.sender.SendAudio(&uplink.AudioFrame{CaptureTime: captureTime, Level: 20, Data: data})
+		}
+	}
+	sendUntil := func(endTime eventloop.Time) {
+		for call.loop.Now() < endTime {
+			sendDueFrames()
+			call.loop.RunFor(frameInterval)
+		}
+	}
+	sendUntil(captureTime.Add(6 * time.Second))
+	speaker.dropsRTCP = true
+	call.loop.RunFor(stall)
+
+	speaker.isUplinkPaused = true
+	sendDueFrames()
+	speaker.sendPacket(speaker.up, rtppacket.AppendSenderReport(nil, latest.SSRC, rtppacket.SenderInfo{
+		NTPTime: rtppacket.ConvertToNTP(call.loop.Now()), Timestamp: latest.Timestamp,
+	}))
+	speaker.pauseUplink(queueDelay)
+	captureTime = call.loop.Now()
+	sendUntil(captureTime.Add(time.Second))
+
+	firstIndex := len(recorder.audioClockErrors)
+	sendUntil(captureTime.Add(time.Second))
+	recorder.expectAudioClockErrors(firstIndex, 50*time.Millisecond)
 }
 
 func TestCaptureExtensionGivesEveryFrameItsCaptureTimeAndSource(t *testing.T) {

@@ -14,13 +14,10 @@ const minCaptureStall = 150 * time.Millisecond
 // captureStall notices that a browser's track has delivered no samples for a while. Its RTP timestamps count samples,
 // so they omit that time, and only its next sender report would correct the clock, up to 5 s later.
 type captureStall struct {
-	// The first three fields describe the newest packet. arrivalTime is 0 before the first.
+	// The fields describe the newest packet. arrivalTime is 0 before the first.
 	arrivalTime eventloop.Time
 	sendTime    uint32
 	timestamp   int64
-	// shift is what has been added to the clock since the report with anchorTimestamp.
-	shift           time.Duration
-	anchorTimestamp int64
 }
 
 // followCaptureStall takes each newest packet, with its unwrapped timestamp. The sender's own send times show a stall,
@@ -34,10 +31,8 @@ func (m *Microphone) followCaptureStall(now eventloop.Time, packet *rtppacket.Pa
 	sendInterval := rtppacket.ConvertToDuration(int64(packet.AbsoluteSendTime-s.sendTime), sendTimeRate)
 	sendInterval += (now.Sub(s.arrivalTime) - sendInterval).Round(sendTimePeriod)
 	step, isFirst := sendInterval-rtppacket.ConvertToDuration(timestamp-s.timestamp, profile.AudioClockRate), s.arrivalTime == 0
-	if s.arrivalTime, s.sendTime, s.timestamp = now, packet.AbsoluteSendTime, timestamp; s.anchorTimestamp != m.Clock.AnchorTimestamp {
-		s.shift, s.anchorTimestamp = 0, m.Clock.AnchorTimestamp
-	}
-	if isFirst || step < minCaptureStall && s.shift == 0 {
+	s.arrivalTime, s.sendTime, s.timestamp = now, packet.AbsoluteSendTime, timestamp
+	if isFirst || step < minCaptureStall && m.Clock.AnchorShift == 0 {
 		return
 	}
 	// No frame is captured after it is sent. That undoes the shift if the sender had only held its frames back.
@@ -45,8 +40,8 @@ func (m *Microphone) followCaptureStall(now eventloop.Time, packet *rtppacket.Pa
 	if step < minCaptureStall {
 		step = 0
 	}
-	if step = max(min(step, lateness), -s.shift); step.Abs() > time.Millisecond {
-		s.shift, m.Clock.AnchorTime = s.shift+step, m.Clock.AnchorTime.Add(step)
+	if step = max(min(step, lateness), -m.Clock.AnchorShift); step.Abs() > time.Millisecond {
+		m.Clock.ShiftAnchor(step)
 		m.uplink.observer.HandleClockChange()
 	}
 }
