@@ -31,3 +31,17 @@ An independent tester (a model) then found that such a node still reported its w
 **Cost.** By default, a surge beyond 220 a worker waits up to 12 s even if it has no cameras. A new room counts as 6, so with calls of two on three nodes of one worker that begins at 50 people a node, not 100: the tester's joins waited 9.6 s. An earlier measurement would mistake the first, lone members of meetings for cheap calls. A client without fallback streams saves nothing at step 6.
 
 **Tests.** `TestSurgeIsAdmittedOnlyAsFarAsMeasuredCPUAllows`, `TestSurgeAndACrashRarelyStallGoodLinksAtTheDefaultLimit`, `TestSheddingSendsOnlyFallbackStreamsBeforeItPausesATile`.
+
+## On real processes
+
+`load` ran three nodes with one core each, a surge beyond their capacity, and then a kill. 610f9f27 and fa9e1336 alternated on a quiet machine, on three new seeds.
+
+| | Before | After |
+|---|---|---|
+| Admitted, of 1,320 | 714, 804, 738 | 636, 600, 630 |
+| Stall on good links | 0.19, 0.97, 0.31% | 0.16, 0.21, 0.15% |
+| Quality on good links | 78, 69, 85% | 91, 83, 92% |
+| Video gap at p99 after the kill | 783, 702, 714 ms | 581, 553, 561 ms |
+| Violations | 4 of promise 2, none, none | None |
+
+So the rule admits 11 to 25% fewer of such a surge. The old limit also kept the stall under 1% on this machine; a busy host was not measured.

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strconv"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
@@ -157,6 +158,27 @@ func (i *instance) serveRaft() {
 		ErrorLog:    slog.NewLogLogger(i.member.config.Logger.Handler(), slog.LevelDebug),
 	}
 	go func() { _ = i.raftServer.Serve(i.raftListener) }()
+	go i.superviseRaftConnections()
+}
+
+// superviseRaftConnections gives each new connection a timeout, until etcd stops. etcd 3.7 dials its streams without
+// their read timeout, and has no hook for their sockets.
+func (i *instance) superviseRaftConnections() {
+	ports := []int{i.raftListener.Addr().(*net.TCPAddr).Port}
+	for _, address := range i.member.config.Endpoints {
+		raftURL := getRaftURL(address)
+		if port, err := strconv.Atoi(raftURL.Port()); err == nil {
+			ports = append(ports, port)
+		}
+	}
+	for ticks := time.Tick(time.Second); ; {
+		select {
+		case <-i.server.StopNotify():
+			return
+		case <-ticks:
+			setConnectionTimeouts(ports, i.member.addRoundTrips(rafthttp.DefaultConnReadTimeout, electionRoundTripCount))
+		}
+	}
 }
 
 // closeEtcd stops etcd and releases the Raft port.
