@@ -180,6 +180,8 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 ## Reviews and results
 
 - [A shorter manual](manual.md)
+- [Promises that it had dropped](dropped-promises.md)
+- [Undoing the easings](undone-easings.md)
 - [Baseline](baseline.md)
 - [The black-box check of the new control plane](black-box-check.md)
 - [The final check from outside](final-check.md)
