@@ -21,6 +21,7 @@
 
 **When to remove.** A refused connection means that the identity has ended anyway, so that takes 1 s. A silent member may be cut off. If it is removed, it must copy the database before it votes again,
 and cannot replace a member that fails meanwhile. A minute keeps ordinary partitions and pauses out of that.
+Both other voters must report the absence. The first version asked only the leader, and [one failed link then cost a member its vote](bugs/one-failed-link-removes-a-vote.md).
 
 **Checks.** `TestStoreSurvivesRandomAbsences` kills, pauses and restarts real members under four writers, with one stale or empty disk in a round. With the final rule, 40 rounds with three members and 20 with five lose nothing, and neither do 12 seeds of `TestStoreRecoverySearch`. It had also passed 56 rounds with the mistake above, since it empties only one disk. Beside a member that is paused or cut off for a minute, a restart takes 5 s, and that member votes 1 to 4 s after its return.
 The model (`TestStoreBesideAnAbsentMember`, four mutants; 1.8 million states with three recoveries, and two in CI) has lagging members, an empty disk and rival recoveries, but commits a change of the voters atomically. The simulator's store still waits as before.

@@ -17,7 +17,7 @@ import (
 // voters, each is in every quorum: one whose process has kept running has every write, whatever the other's disk holds.
 // It is the survivor, and may recover the store without the absent members. See journal/absent-store-members.md.
 
-// A voter is removed once its host has refused connections for refusalTimeout, or has not answered for silenceTimeout.
+// A member reports another as absent once its host has refused connections for refusalTimeout, or has not answered for silenceTimeout.
 // A refusal means that the identity has ended anyway. A silent one may return, and must then copy the database before it votes.
 const refusalTimeout, silenceTimeout = time.Second, time.Minute
 
@@ -61,20 +61,27 @@ func (i *instance) recordAbsences(states []peerState) {
 	}
 }
 
-// removeAbsentVoter does nothing unless the other two members answer and vote.
+func (i *instance) listAbsentAddresses() []string {
+	return slices.DeleteFunc(slices.Clone(i.member.config.Endpoints), func(address string) bool { return !i.absences[address].hasTimedOut(time.Now()) })
+}
+
+// removeAbsentVoter removes a voter only if both other voters report it as absent. One that the follower
+// still reaches forms a quorum with it if the leader fails.
 func (i *instance) removeAbsentVoter(ctx context.Context, members []*membership.Member, states []peerState) error {
 	if len(i.member.config.Endpoints) != survivorStoreSize {
 		return nil
 	}
-	voters, runningCount := listVoters(members), 0
+	voters, reportCounts := listVoters(members), map[string]int{}
 	for _, state := range states {
 		if voter := findByAddress(voters, state.Address); voter != nil && uint64(voter.ID) == state.MemberID {
-			runningCount++
+			for _, address := range state.AbsentAddresses {
+				reportCounts[address]++
+			}
 		}
 	}
 	for _, address := range i.member.config.Endpoints {
 		voter := findByAddress(voters, address)
-		if voter != nil && runningCount > len(i.member.config.Endpoints)/2 && i.absences[address].hasTimedOut(time.Now()) {
+		if voter != nil && reportCounts[address] == survivorStoreSize-1 && findState(states, address).Address == "" {
 			i.member.config.Logger.Warn("removing an absent store member from the voters until it returns", "address", address)
 			ctx, cancel := i.newReconfigurationContext(ctx)
 			defer cancel()
@@ -97,6 +104,15 @@ func (i *instance) newSurvivorProof(voters []*membership.Member, exitedAddresses
 		return nil
 	}
 	return &survivorProof{filepath.Base(i.directory), exitedAddresses[0], []uint64{uint64(voters[0].ID), uint64(voters[1].ID)}}
+}
+
+// omitRemovedMember drops the state of a member that still runs etcd, but is no voter of the survivorProof. It may never
+// learn of its removal. This is as safe as the loss of its reply.
+func (w *waiter) omitRemovedMember(states []peerState) []peerState {
+	proof := w.member.survivorProof.Load()
+	return slices.DeleteFunc(slices.Clone(states), func(state peerState) bool {
+		return proof != nil && state.MemberID != 0 && state.Address != proof.otherAddress
+	})
 }
 
 // planSurvivorRecovery is planRecovery for states, which are waiting, and lack some members. It needs the other voter: the request

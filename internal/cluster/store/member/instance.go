@@ -185,7 +185,7 @@ func (i *instance) publishState(voterCount int) {
 	i.publishUnlessAbandoned(
 		peerState{
 			MemberID: uint64(i.server.MemberID()), IsCaughtUp: i.isCaughtUp, IsLeader: i.isLeader(),
-			DatabaseBytes: i.server.Backend().Size(), NeedsDefragmentation: i.needsDefragmentation(),
+			DatabaseBytes: i.server.Backend().Size(), NeedsDefragmentation: i.needsDefragmentation(), AbsentAddresses: i.listAbsentAddresses(),
 			Admission: i.admission, MemberIDs: memberIDs, DefragmenterAddress: i.defragmenterAddress,
 		},
 		Status{

@@ -77,7 +77,9 @@ func (i *instance) mustDelayPromotion(learner peerState, members []*membership.M
 	return slices.Contains(exitedAddresses, learner.Address) && time.Since(i.startTime) < maxPromotionDelay &&
 		slices.ContainsFunc(states, func(other peerState) bool {
 			listed := findByAddress(members, other.Address)
-			return (listed == nil || listed.IsLearner) && !other.IsUnwritable && !slices.Contains(exitedAddresses, other.Address)
+			// A member that still runs under a removed identity cannot be admitted.
+			isJoining := listed == nil && other.MemberID == 0 || listed != nil && listed.IsLearner
+			return isJoining && !other.IsUnwritable && !slices.Contains(exitedAddresses, other.Address)
 		})
 }
 

@@ -40,6 +40,8 @@ type peerState struct {
 	// WaitID is set while etcd is stopped. It differs for each such period, and changes with IsUnwritable.
 	WaitID       string
 	IsUnwritable bool
+	// HasUnreachablePeer means that the latest poll of this waiting member lacked a reply.
+	HasUnreachablePeer bool
 	// RecoveryError is why this member's attempt to recover the store has failed.
 	RecoveryError string
 	// disk can be large, and is served at diskPath.
@@ -51,6 +53,8 @@ type peerState struct {
 	IsLeader             bool
 	DatabaseBytes        int64
 	NeedsDefragmentation bool
+	// AbsentAddresses are the members whose absence has timed out in this member's polls.
+	AbsentAddresses []string
 	// The rest is a leader's.
 	Admission           admission
 	MemberIDs           []uint64

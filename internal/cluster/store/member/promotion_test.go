@@ -12,7 +12,7 @@ import (
 type recoveryCounter struct{ atomic.Int64 }
 
 func (c *recoveryCounter) Write(line []byte) (int, error) {
-	if bytes.Contains(line, []byte("continuing from their merged data")) {
+	if bytes.Contains(line, []byte("continuing from the merged data")) {
 		c.Add(1)
 	}
 	return len(line), nil

@@ -24,6 +24,10 @@ const (
 	diskCheckInterval = time.Second
 	// retryInterval follows a failed start. It is long enough for another member to recover the store instead.
 	retryInterval = 5 * time.Second
+	// discoveryTimeout is how long a plan's leader has to reach every member, before another that does replaces it.
+	// With a shorter one, two members would often begin a recovery together, and both would have to retry.
+	discoveryTimeout        = 2 * time.Second
+	discoveryRoundTripCount = 8
 )
 
 // waiter is one period in which the member does not run etcd.
@@ -40,9 +44,12 @@ type waiter struct {
 	startErr error
 	// databaseBytes is the size of the leader's database, which a learner copies.
 	databaseBytes int64
-	// disks are those of the members when they had diskStates.
+	// hasUnreachablePeer is the result of the latest poll.
+	hasUnreachablePeer bool
+	// disks are those of the members when they had diskStates, and were read at disksTime.
 	disks      []recovery.Disk
 	diskStates []peerState
+	disksTime  time.Time
 	reason     string
 }
 
@@ -92,7 +99,7 @@ func (w *waiter) publishState() {
 	if w.waitID == "" {
 		w.waitID = rand.Text()
 	}
-	state := peerState{WaitID: w.waitID, IsUnwritable: w.disk.WriteError != "", disk: new(w.disk)}
+	state := peerState{WaitID: w.waitID, IsUnwritable: w.disk.WriteError != "", HasUnreachablePeer: w.hasUnreachablePeer, disk: new(w.disk)}
 	if err := cmp.Or(w.recoveryErr, w.startErr); err != nil {
 		state.RecoveryError = err.Error()
 	}
@@ -108,7 +115,7 @@ func (w *waiter) stopWaiting() {
 // tryStart starts etcd if that is safe. Otherwise its error says why not.
 func (w *waiter) tryStart(ctx context.Context) (*instance, error) {
 	states, pollErr := w.member.pollStates(ctx)
-	w.databaseBytes = 0
+	w.databaseBytes, w.hasUnreachablePeer = 0, pollErr != nil
 	if index := slices.IndexFunc(states, func(state peerState) bool { return state.IsLeader }); index >= 0 {
 		w.databaseBytes = states[index].DatabaseBytes
 	}
@@ -127,6 +134,7 @@ func (w *waiter) tryStart(ctx context.Context) (*instance, error) {
 			})
 		}
 	}
+	states = w.omitRemovedMember(states)
 	plan, err := w.planRecovery(ctx, states)
 	switch {
 	case errors.Is(err, errAbsentMembers):
@@ -161,7 +169,15 @@ func (w *waiter) planRecovery(ctx context.Context, states []peerState) (recovery
 	if err := w.updateDisks(ctx, states); err != nil {
 		return recovery.Plan{}, err
 	}
-	return recovery.NewPlan(w.disks)
+	plan, err := recovery.NewPlan(w.disks)
+	// A recovery needs every member's disk. Any writable member may lead it, since recoverStore excludes a second one.
+	candidates := slices.DeleteFunc(slices.Clone(w.disks), func(disk recovery.Disk) bool {
+		return disk.WriteError != "" || findState(states, disk.Address).HasUnreachablePeer
+	})
+	if err == nil && len(candidates) > 0 && time.Since(w.disksTime) >= w.member.addRoundTrips(discoveryTimeout, discoveryRoundTripCount) {
+		plan.LeaderAddress = recovery.SelectLeader(candidates, plan.LeaderAddress)
+	}
+	return plan, err
 }
 
 func (w *waiter) updateDisks(ctx context.Context, states []peerState) error {
@@ -170,7 +186,7 @@ func (w *waiter) updateDisks(ctx context.Context, states []peerState) error {
 	}
 	disks, err := w.member.fetchDisks(ctx, states)
 	if err == nil {
-		w.disks, w.diskStates = disks, states
+		w.disks, w.diskStates, w.disksTime = disks, states, time.Now()
 	}
 	return err
 }
@@ -180,7 +196,7 @@ func (w *waiter) recoverStore(ctx context.Context, plan recovery.Plan, states []
 	// A poll is not atomic, but two equal ones prove an instant at which no member ran.
 	// Two members cannot both pass this check, because each stops waiting before it polls.
 	w.stopWaiting()
-	if laterStates, _ := w.member.pollStates(ctx); !haveSameWaitIDs(states, laterStates, w.disk.Address) {
+	if laterStates, _ := w.member.pollStates(ctx); !haveSameWaitIDs(states, w.omitRemovedMember(laterStates), w.disk.Address) {
 		return nil, errors.New("another member has stopped waiting")
 	}
 	if len(states) < len(w.member.config.Endpoints) && w.member.survivorProof.Load() == nil {

@@ -76,13 +76,13 @@ func NewPlan(disks []Disk) (Plan, error) {
 		return Plan{}, fmt.Errorf("%w: %s", ErrUnwritable, strings.Join(writeErrors, "; "))
 	}
 	if len(logs) == 0 {
-		return Plan{LeaderAddress: selectLeader(writableDisks, ""), IsComplete: true}, nil
+		return Plan{LeaderAddress: SelectLeader(writableDisks, ""), IsComplete: true}, nil
 	}
 	latest, err := selectLatest(logs, len(disks))
 	if err != nil {
 		return Plan{}, err
 	}
-	plan := Plan{LeaderAddress: selectLeader(writableDisks, latest.Address)}
+	plan := Plan{LeaderAddress: SelectLeader(writableDisks, latest.Address)}
 	contained := listContained(logs, latest)
 	for _, log := range logs {
 		switch {
@@ -116,8 +116,8 @@ func excludesRollback(disks []Disk, sources []Log, voterCount int) bool {
 	return currentCount > 0 && max(len(disks), voterCount)-currentCount <= max(1, (voterCount-1)/2)
 }
 
-// selectLeader returns the address of a member with the least FailedRecoveryCount: preferredAddress, or else the first.
-func selectLeader(disks []Disk, preferredAddress string) string {
+// SelectLeader returns the address of a member with the least FailedRecoveryCount: preferredAddress, or else the first.
+func SelectLeader(disks []Disk, preferredAddress string) string {
 	selected := disks[0]
 	for _, disk := range disks {
 		if disk.FailedRecoveryCount < selected.FailedRecoveryCount || disk.FailedRecoveryCount == selected.FailedRecoveryCount && disk.Address == preferredAddress {
