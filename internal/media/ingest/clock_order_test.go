@@ -59,3 +59,28 @@ func TestLateFirstKeyframeOfALayerIsOlderThanTheOtherLayersSecond(t *testing.T) 
 		}
 	}
 }
+
+// Both layers' first keyframes are 40 ms late, and only the upper layer has a second frame, which corrects its clock.
+func TestCachedKeyframeWithoutAReportIsOlderThanTheNextFrameOfAnUpperLayer(t *testing.T) {
+	const lateness, frameTicks = 40 * time.Millisecond, profile.VideoClockRate / 30
+	sender, source := &capture.SenderClock{}, &Track{}
+	clocks := []*capture.Clock{{Sender: sender, Rate: profile.VideoClockRate}, {Sender: sender, Rate: profile.VideoClockRate}}
+	receiveFrame := func(layer int, ticks uint32, delay time.Duration, isKey bool) *frames.Frame {
+		clock := clocks[layer]
+		timestamp := clock.HandlePacket(clockTestStart.Add(rtppacket.ConvertToDuration(int64(ticks), clock.Rate)+delay), ticks)
+		f := &frames.Frame{Clock: clock, Timestamp: timestamp, CaptureTime: clock.GetCaptureTime(timestamp), Info: frames.Info{Layer: layer, IsKey: isKey}}
+		source.Layers[layer].measureFrame(f, time.Second)
+		return f
+	}
+	cached, upperKeyframe := receiveFrame(0, 0, lateness, true), receiveFrame(1, 0, lateness, true)
+	next, now := receiveFrame(1, frameTicks, 10*time.Millisecond, false), clockTestStart.Add(200*time.Millisecond)
+	if !source.IsCachedKeyframeBefore(now, cached, next.GetPosition()) {
+		t.Error("the cached keyframe counts as no older than the upper layer's next frame")
+	}
+	if source.IsCachedKeyframeBefore(now, cached, upperKeyframe.GetPosition()) {
+		t.Error("the cached keyframe counts as older than the upper layer's keyframe of the same picture")
+	}
+	if source.IsCachedKeyframeBefore(now, receiveFrame(0, 4*frameTicks, lateness, true), next.GetPosition()) {
+		t.Error("a later keyframe counts as older than the last frame of the stopped upper layer")
+	}
+}

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/media/capture"
@@ -42,15 +43,20 @@ func (t *Track) IsKeyframeBefore(now eventloop.Time, clock *capture.Clock, layer
 	return positionTime.Sub(max(captureTime, now.Add(-maxKeyframeAge))) > frames.CaptureTolerance
 }
 
-// IsCachedKeyframeBefore reports whether the cached keyframe f precedes position, although queued sender reports have raised its time.
+// IsCachedKeyframeBefore reports whether the cached keyframe f precedes position, although queued packets or sender reports have raised its time.
 func (t *Track) IsCachedKeyframeBefore(now eventloop.Time, f *frames.Frame, position frames.Position) bool {
-	if !f.Clock.HasReport || !t.IsKeyframeBefore(now, f.Clock, f.Layer, f.Timestamp, position) {
+	if !t.IsKeyframeBefore(now, f.Clock, f.Layer, f.Timestamp, position) {
 		return false
+	}
+	// Pairing also refuses a newer keyframe if position's layer has stopped. So without both reports, the arrivals must agree.
+	if !f.Clock.HasReport {
+		return slices.ContainsFunc(t.Layers[position.Layer].keyframePositions[:], func(key frames.Position) bool {
+			return key.Clock == position.Clock && key.Timestamp < position.Timestamp && f.CaptureTime.Sub(key.CaptureTime) <= frames.CaptureTolerance
+		})
 	}
 	if position.Clock.HasReport {
 		return true
 	}
-	// Pairing also refuses a newer keyframe if position's layer has stopped. So the arrivals of f's layer must agree.
 	var reportDelay time.Duration
 	for _, key := range t.Layers[f.Layer].keyframePositions {
 		if key.Clock == f.Clock {
