@@ -60,7 +60,8 @@ Each was seen once, or only read.
 - The copy of a roster to a future standby is not paged, and traffic from a node to a gateway has no window.
 - Seed 1339 of `search --requests --extended` misses promise 3, and passes at 0ebace08. Not traced. With all options, 55 of 2,000 schedules missed it at 0ebace08 and 46 after the first fixes of the feedback loops. After the last, 47 of 1,573 did, against 44.
 - One such search had 9 missing echoes or receipts, against 3, and two needless gaps. Those two seeds pass since.
-- At full size, 13 tiles went back in time between the fallback stream and a sharp one, on two generators that were short of CPU. One cause of such a rewind is fixed since.
+- At full size, 13 tiles went back in time between the fallback stream and a sharp one, on two generators that were short of CPU. [A sender's stall](bugs/sender-stall-misorders-streams.md) caused such rewinds, and is probably the cause.
+- With 660 participants on three nodes that shared two cores, a kill gave 112 and 6 misses of promise 3. Not traced.
 - One run of a region's loss had 37 rejoins without a fault. Two seeds of the presenters had video gaps of 2.9 and 3.8 s on links of 350 kbps.
 - A cancelled join that was repeated after 11 minutes added a member. A member stayed listed 25 s after a wipe of the store.
 - The script of a node that cannot reach a new store fails in about half of its runs. Its client signs its token before the loss is noticed, gets `token-expired`, and signs no other.
