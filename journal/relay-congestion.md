@@ -58,3 +58,5 @@ A loss without a delay never withholds a lowest layer, since it may be random. S
 - The relay has no pacer, so it uses only a quarter to a third of a link with a buffer of 5 ms.
 - The lowest layers are sent even beyond the egress limit, and a VP9 stream with spatial layers counts as one.
 - Each room's section estimates the path by itself. Their fairness to each other and to TCP is not measured.
+
+**Open: several rooms on one bottleneck.** An independent tester (a model) ran five rooms over one link of 2 Mbps with a buffer of 200 ms. They received 73 to 84% of their audio, against 68% without any control and 97 to 100% before cba6ff07. Each section estimates alone, so it finds that sending less does not help. Undoing that commit would bring back cameras that heavy random loss stops. One estimate for each pair of nodes is the likely fix, and was not attempted.
