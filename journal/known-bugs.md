@@ -48,6 +48,7 @@ K5, K13 and K15 cannot be fixed, short of refusing earlier SDKs. K65 was no bug.
 | The fixes of the store, requests and meetings | 3, of which 2 are regressions. One lost a confirmed removal. | Fixed |
 | The fixes of the relay, admission and recordings | 4, of which 3 are regressions | Fixed, except that a surge of small calls waits, which is now reported |
 | The later fixes of the store and the page | 4, of which 3 are regressions | 2 fixed, 1 undone, and 1 a corrected procedure |
+| The last fixes of the relay, senders, rejoins and recordings | 1 | Open: rooms that share a congested link between regions |
 
 ## Leads
 
@@ -72,4 +73,5 @@ Each was seen once, or only read.
 - A recorder exits if it gets a new token key before the gateways do.
 - A loss on the relay can drop the last packet before a pause without a gap. A gathered section's first standby keeps changing to a node without a relay path.
 - `GET store-members` briefly shows ready members as down after restarts. A Firefox reload after its first gateway had died left the member listed.
+- One room behind a relay path of 160 kbps with a buffer of 1 s lost half its audio, and had several takeovers.
 - With five store members, a write needs only two disks while two members rejoin. Its loss starts a generation.

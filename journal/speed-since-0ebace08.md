@@ -23,3 +23,17 @@ The budget for separate machines holds one more run at full size, which is kept 
 
 The takeover itself takes 0.27 s at p50 and 0.38 to 0.42 s for the last room in `sim`, against a goal of 0.3 and 0.4 s. The host took CPU time from the first three runs of `region-loss`, two of which were those of 0ebace08.
 The cost of a core varies with the host by more than the gain, so the paired runs of the two entries on cost measure it better: 7.6% and 2.2%.
+
+## After the later fixes
+
+The peak ran again at 8d80b5ba, in the same way and on the same seeds.
+
+| Figure | 0ebace08 | After |
+|---|---|---|
+| First audio, p99, s | 1.80, 1.75, 1.74 | 1.47, 1.41, 1.35 |
+| Participants a core | 272, 288, 309 | 299, 298, 316 |
+| Worst-1% stall, % | 2.06, 1.82, 1.80 | 2.03, 1.84, 1.62 |
+| Audio gap after a crash, p99, ms | 382, 406, 350 | 372, **487,** 316 |
+| Video gap, p99, ms | 635, 564, 728 | 641, 604, 604 |
+
+The video gap is back at the release's. The gain in participants a core was 17, 13 and 1% before these fixes, and is 10, 3 and 2% now. The host varies by as much, so their cost in CPU is not resolved.
