@@ -46,7 +46,7 @@ K5, K13 and K15 cannot be fixed, short of refusing earlier SDKs. K65 was no bug.
 | The changed tests and checkers | 1 | Fixed |
 | Commit 610f9f27: the core, the clients and connectors, the operators' tools | 19 | 18 fixed. A reload after a token key's removal is a stated limit. |
 | The fixes of the store, requests and meetings | 3, of which 2 are regressions. One lost a confirmed removal. | Fixed |
-| The fixes of the relay, admission and recordings | 4, of which 3 are regressions | Fixed, except that a surge of small calls waits, which is now reported |
+| The fixes of the relay, admission and recordings | 4, of which 3 are regressions | Fixed, except that an idle node refuses a surge of small rooms |
 | The later fixes of the store and the page | 4, of which 3 are regressions | 2 fixed, 1 undone, and 1 a corrected procedure |
 | The last fixes of the relay, senders, rejoins and recordings | 1 | Open: rooms that share a congested link between regions |
 

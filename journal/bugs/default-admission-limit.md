@@ -44,4 +44,6 @@ An independent tester (a model) then found that such a node still reported its w
 | Video gap at p99 after the kill | 783, 702, 714 ms | 581, 553, 561 ms |
 | Violations | 4 of promise 2, none, none | None |
 
-So the rule admits 11 to 25% fewer of such a surge. The old limit also kept the stall under 1% on this machine; a busy host was not measured.
+**An open regression.** An earlier tester's script starts 81 rooms of one member on a node with two workers, and the last 8 are now refused. It passes with `sfu.max_participants` at 900, the earlier default. The limit of 220 counts each new room as 6. Comparing it with the members who have joined, and leaving the reservations to the limit of 450, has not been tried.
+
+In the table, the rule admits 11 to 25% fewer of such a surge. The old limit also kept the stall under 1% on this machine; a busy host was not measured.
