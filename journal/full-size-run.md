@@ -65,3 +65,12 @@ Overflowing at 60% of 220 a worker would give about 296 and 250, by arithmetic, 
 That exceeds the 700 ms after which the scripted clients ask for a new session. The model runs promotions on the control loop, and its clients never keep their session, unlike the SDKs. So no fault spreads, but the test depends on its seed.
 
 `TestFaultDuringASurgeDoesNotSpread` has the five faults of [the earlier trial](optional-changes.md#63-nodes-in-controltest) on 9 nodes, and `-surge-nodes 21` gives 63. A region that returns without a restart counts as unreliable for 2 minutes, so its calls return only then, and not within 60 s.
+
+## The second run
+
+### The questions
+
+1. Do 400 nodes and their gateways now survive the loss of a region? One machine cannot saturate 29 gateways with 25,000 resumes, or a store with 260 nodes' claims.
+2. What did the work on joins, takeovers and claims gain at that size, and what does the store's uncompressed traffic cost?
+
+The pool gives 2,048 cores at most. To let the survivors carry Europe's calls, most American nodes get a third core, and the admission limit is 170 a core. That leaves fewer spare machines.

@@ -28,7 +28,7 @@ The generator had only two cores, so this run does not reach 450, and does not s
 
 An independent tester (a model) then found that such a node still reported its whole capacity as free. The metric, `full` and the gateways' placement now use what it admits.
 
-**Cost.** By default, a surge beyond 220 a worker waits up to 12 s even if it has no cameras. A new room counts as 6, so with calls of two on three nodes of one worker that begins at 50 people a node, not 100: the tester's joins waited 9.6 s. An earlier measurement would mistake the first, lone members of meetings for cheap calls. A client without fallback streams saves nothing at step 6.
+**Cost.** By default, a surge beyond 220 a worker waits up to 12 s. A new room counts as 6, so with calls of two on three nodes of one worker that begins at 50 people a node, not 100: the tester's joins waited 9.6 s. An earlier measurement would mistake the first, lone members of meetings for cheap calls. A client without fallback streams saves nothing at step 6.
 
 **Tests.** `TestSurgeIsAdmittedOnlyAsFarAsMeasuredCPUAllows`, `TestSurgeAndACrashRarelyStallGoodLinksAtTheDefaultLimit`, `TestSheddingSendsOnlyFallbackStreamsBeforeItPausesATile`.
 
@@ -44,6 +44,18 @@ An independent tester (a model) then found that such a node still reported its w
 | Video gap at p99 after the kill | 783, 702, 714 ms | 581, 553, 561 ms |
 | Violations | 4 of promise 2, none, none | None |
 
-**An open regression.** An earlier tester's script starts 81 rooms of one member on a node with two workers, and the last 8 are now refused. It passes with `sfu.max_participants` at 900, the earlier default. The limit of 220 counts each new room as 6. Comparing it with the members who have joined, and leaving the reservations to the limit of 450, has not been tried.
-
 In the table, the rule admits 11 to 25% fewer of such a surge. The old limit also kept the stall under 1% on this machine; a busy host was not measured.
+
+## A regression: small rooms without video
+
+**Found by** an earlier tester's script, which starts 81 rooms of one member on a node with two workers. The last 8 were refused, since the limit of 220 counts each new room as 6.
+
+| Option | Result |
+|---|---|
+| Compare the 220 with the members who have joined | Rejected by arithmetic. Members arrive scattered, so 74% of the rooms of 6 have opened when 20% of the people have joined. Their later members cannot be refused, so the limit would admit as much as 450 does. |
+| Apply it only to rooms whose first member has a camera | Rejected: with 80% cameras, 74% of such rooms have a member without one, whose join opens the room. |
+| **Weigh the two limits by the node's present participants** | Chosen. The 220 is the cost of calls with cameras, so it counts for those in rooms that have had video, and 450 for the others. Joins that are not yet committed count as video. |
+
+**Cost.** An empty node admits up to 450 a worker of a surge whose cameras all start late. A surge of video calls of two still waits up to 12 s beyond 36 rooms a worker, unless their tokens have a `sizeHint`: when a room opens, nothing else tells its size.
+
+**Test.** `TestSurgeOfSmallRoomsIsLimitedOnlyIfTheyHaveVideo`.

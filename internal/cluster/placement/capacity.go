@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/media/bwe"
@@ -37,8 +38,10 @@ const (
 
 // Resources are a node's limits and its measured use of them.
 type Resources struct {
-	// MaxUnmeasuredParticipants is the part of MaxParticipants that is admitted before its cost is known.
+	// MaxUnmeasuredParticipants is the part of MaxParticipants that is admitted to calls with video before its cost is known.
 	MaxParticipants, MaxUnmeasuredParticipants int
+	// AudioOnlyShare is the share of the participants whose rooms have had no video.
+	AudioOnlyShare float64
 	// ActiveCount is the number of participants that caused the measured use.
 	ActiveCount int
 	// UnmeasuredCount is the number of participants that were admitted or reserved too recently for Egress to show them.
@@ -71,11 +74,12 @@ func (r Resources) GetRoomCapacity() Capacity {
 }
 
 // GetSurgeCapacity returns the capacity that the established participants have proved, if they cause all CPU use.
-// Newcomers cost less at first, so a surge inflates GetRoomCapacity.
+// Newcomers cost less at first, so a surge inflates GetRoomCapacity. It is at least the limit for the present mix of calls.
 func (r Resources) GetSurgeCapacity() Capacity {
 	capacity := Capacity{r.MaxParticipants, "CPU, until it has been measured with the latest joins,"}
 	if maxCount := float64(r.EstablishedCount) * maxUtilization; maxCount < float64(capacity.Count)*r.CPUUtilization {
-		capacity.Count = max(int(maxCount/r.CPUUtilization), r.MaxUnmeasuredParticipants)
+		meanCost := r.AudioOnlyShare/float64(r.MaxParticipants) + (1-r.AudioOnlyShare)/float64(r.MaxUnmeasuredParticipants)
+		capacity.Count = max(int(maxCount/r.CPUUtilization), int(math.Round(1/meanCost)))
 	}
 	return capacity
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/placement"
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
+	"github.com/curvato/steadycall/protocol"
 )
 
 // TestAdmissionFollowsMeasuredLoad makes the same joins over 25 s.
@@ -72,6 +73,36 @@ func TestSurgeIsAdmittedOnlyAsFarAsMeasuredCPUAllows(t *testing.T) {
 		c.Loop.RunFor(25 * time.Second)
 		if count := len(listAdmitted(clients)); count < test.minCount || count > test.maxCount {
 			t.Errorf("%s: %d joins were admitted, expected %d to %d", name, count, test.minCount, test.maxCount)
+		}
+	}
+}
+
+// Each room reserves placement.DefaultRoomSize, so 70 rooms exceed the limit for unmeasured calls with video.
+func TestSurgeOfSmallRoomsIsLimitedOnlyIfTheyHaveVideo(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		publishingAtJoin, laterPublishing protocol.Publishing
+		expectedCount                     int
+	}{
+		"audio":           {protocol.Publishing{Microphone: true}, protocol.Publishing{}, 70},
+		"camera":          {protocol.Publishing{Camera: true}, protocol.Publishing{}, 36},
+		"screen later on": {protocol.Publishing{}, protocol.Publishing{Screen: true}, 36},
+	} {
+		c := controltest.New(t, controltest.Options{NodeCount: 1, WorkerCount: 1})
+		c.Nodes[0].Workers.CPUPerSession = 0.0001
+		var clients []*client
+		for index := range 70 {
+			member := c.NewClient(fmt.Sprint("room-", index))
+			member.Join.Publishing = test.publishingAtJoin
+			member.Start()
+			c.Loop.RunFor(50 * time.Millisecond)
+			if clients = append(clients, member); member.MemberID != 0 {
+				member.Publish(test.laterPublishing)
+			}
+			c.Loop.RunFor(50 * time.Millisecond)
+		}
+		if count := len(listAdmitted(clients)); count != test.expectedCount {
+			t.Errorf("%s: %d rooms were admitted, expected %d", name, count, test.expectedCount)
 		}
 	}
 }

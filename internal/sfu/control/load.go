@@ -39,7 +39,11 @@ func (n *Node) getOccupancy() scheduler.Occupancy {
 	return scheduler.Occupancy{ParticipantCount: n.participantCount, ReservedCount: n.reservedCount}
 }
 
-func (n *Node) getResources() placement.Resources { return n.workers.GetResources(n.reservedCount) }
+func (n *Node) getResources() placement.Resources {
+	resources := n.workers.GetResources(n.reservedCount)
+	resources.AudioOnlyShare = float64(n.audioOnlyCount) / float64(max(1, n.participantCount))
+	return resources
+}
 
 func (n *Node) hasRecentTakeover() bool { return n.bursts.HasRecentTakeover(n.loop.Now()) }
 

@@ -120,10 +120,10 @@ type Node struct {
 	rosters      *room.Service
 	sections     *section.Service
 	spread       *spread.Service
-	// participantCount, reservedCount and hintedCount are the sums over rooms, and replicatedCount is reservedCount for those with a standby.
-	participantCount, reservedCount, hintedCount, replicatedCount int
-	growth                                                        placement.GrowthForecast
-	capacities                                                    placement.CapacityHistory
+	// These are the sums over rooms. replicatedCount is reservedCount for those with a standby.
+	participantCount, audioOnlyCount, reservedCount, hintedCount, replicatedCount int
+	growth                                                                        placement.GrowthForecast
+	capacities                                                                    placement.CapacityHistory
 
 	startTime        eventloop.Time
 	maintenanceTimer *eventloop.Timer

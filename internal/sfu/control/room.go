@@ -58,11 +58,12 @@ type ownedRoom struct {
 	// clientLosses is from the latest complete survey.
 	clientLosses detector.ClientLosses
 
-	// participantCount, reservedCount, hintedCount and replicatedCount are the room's part of the node's sums.
-	participantCount, reservedCount, hintedCount, replicatedCount int
-	isHinted                                                      bool
-	expectedCount                                                 int
-	growthEndTime, occupiedTime                                   eventloop.Time
+	// These counts are the room's part of the node's sums.
+	participantCount, audioOnlyCount, reservedCount, hintedCount, replicatedCount int
+
+	isHinted                    bool
+	expectedCount               int
+	growthEndTime, occupiedTime eventloop.Time
 	// replicationLagEndTime is maxReplicationLag after the claim of a new room.
 	replicationLagEndTime eventloop.Time
 	reservation           reservationCheck
@@ -175,7 +176,9 @@ func (r *ownedRoom) updateCounts() {
 	}
 	n.participantCount += participantCount - r.participantCount
 	n.reservedCount += reservedCount - r.reservedCount
-	r.participantCount, r.reservedCount = participantCount, reservedCount
+	audioOnlyCount := min(participantCount, r.roster.GetAudioOnlyCount())
+	n.audioOnlyCount += audioOnlyCount - r.audioOnlyCount
+	r.participantCount, r.audioOnlyCount, r.reservedCount = participantCount, audioOnlyCount, reservedCount
 	replicatedCount := 0
 	if len(r.standbys.ListLinks()) > 0 && n.loop.Now() >= r.replicationLagEndTime {
 		replicatedCount = reservedCount

@@ -79,10 +79,15 @@ func (r *Room) addMember(record *roster.Record) *Member {
 	m.recorder = calls.NewRecorder(&m.state.Call)
 	m.media = r.host.AddMember(record, m)
 	r.members.Put(record.ID, m)
+	r.recordVideoUse(record)
 	if record.Section == r.sectionIndex {
 		r.localCount++
 	}
 	return m
+}
+
+func (r *Room) recordVideoUse(record *roster.Record) {
+	r.hasHadVideo = r.hasHadVideo || record.Publishing.Camera || record.Publishing.Screen
 }
 
 // visitMembers calls visit for each present member that still exists at its step.
@@ -127,6 +132,7 @@ func (m *Member) HasJoinedThisOwner() bool { return m.hasJoinedThisOwner }
 // putMember adds a committed member, or applies its new record.
 func (r *Room) putMember(record *roster.Record) {
 	record = new(r.mutes.ApplyTo(*record))
+	r.recordVideoUse(record)
 	m := r.members.Get(record.ID)
 	if m != nil && m.state.Record.Section != record.Section {
 		// The store has lost the replica's member, and has issued its ID again.

@@ -110,6 +110,8 @@ type Room struct {
 	// backlog holds those that RunDeferred has released, until their step.
 	backlog []func()
 	members sorted.Map[protocol.MemberID, *Member]
+	// hasHadVideo means that a member has had a camera or screen on since this node took the room.
+	hasHadVideo bool
 	// localCount counts the members whose media this node forwards.
 	localCount    int
 	rosterVersion uint64
@@ -179,6 +181,14 @@ func (r *Room) GetVersion() uint64 { return r.rosterVersion }
 func (r *Room) GetParticipantCount() int {
 	if r.writer != nil {
 		return r.writer.Staged.GetSectionSize(r.sectionIndex)
+	}
+	return r.localCount
+}
+
+// GetAudioOnlyCount returns the number of committed members on this node, or 0 if the room has had video.
+func (r *Room) GetAudioOnlyCount() int {
+	if r.hasHadVideo {
+		return 0
 	}
 	return r.localCount
 }
