@@ -23,13 +23,15 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-// Config configures a Gateway. Every field but CheckStoreMembers, ExpectsData and Region is required.
+// Config configures a Gateway. Every field but the two functions, ExpectsData and Region is required.
 type Config struct {
 	Loop    *eventloop.Loop
 	Network wire.Network
 	Store   store.Store
 	// CheckStoreMembers calls done on Loop.
 	CheckStoreMembers func(done func([]store.MemberStatus))
+	// IsStoreWaitingAfterColdStart reports that most store members wait, and that no running process has used the store.
+	IsStoreWaitingAfterColdStart func() bool
 	// Random must differ for each start of the process.
 	Random  *rand.Rand
 	Logger  *slog.Logger
@@ -205,13 +207,15 @@ func (g *Gateway) SetSaturated(isSaturated bool) { g.monitor.IsSaturated = isSat
 
 // Status is a snapshot of a Gateway.
 type Status struct {
-	// IsReady means that a node answers. One that drains still serves the members of its rooms.
+	// IsReady means that a node answers, even one that drains, or that the whole cluster waits for an operator.
 	IsReady bool
 	// NodeCount counts the forwarding nodes that answer and are not draining.
 	NodeCount       int
 	ConnectionCount int
 	// GenerationWait is empty unless joins wait after a loss of the store.
 	GenerationWait string `json:",omitempty"`
+	// StoreWait is empty unless the store waits for its members after a cold start.
+	StoreWait string `json:",omitempty"`
 	// RegionProblem describes the region settings that contradict each other, or is empty.
 	RegionProblem string `json:",omitempty"`
 	// LostNodes are those that do not answer and are not retired.
@@ -228,8 +232,8 @@ func (g *Gateway) GetStatus() Status {
 		if link.acceptsRooms() {
 			status.NodeCount++
 		}
-		status.IsReady = status.IsReady || link.peer.IsUp(nodeTimeout)
 	}
+	g.updateReadiness(&status)
 	return status
 }
 

@@ -93,3 +93,14 @@ func TestRestartOfEveryProcessWaitsForALostNode(t *testing.T) {
 	}
 	fixture.joinRoom("standup", "bob")
 }
+
+func TestGatewayIsReadyWhileTheStoreAwaitsAMemberAfterAPowerLoss(t *testing.T) {
+	fixture := callFixture{startCluster(t, devcluster.Options{StoreCount: 3, GatewayCount: 2, SFUCount: 1}), t}
+	absent := fixture.GetProcesses(config.RoleStore)[2]
+	devcluster.KillAll(fixture.Processes...)
+	restartProcesses(t, slices.DeleteFunc(slices.Clone(fixture.Processes), func(p *devcluster.Process) bool { return p == absent })...)
+	waitForReadinessText(t, fixture, "run `steadycall store` with an empty data directory")
+	requireNoError(t, absent.Wipe())
+	restartProcesses(t, absent)
+	fixture.joinRoom("standup", "ada")
+}

@@ -2,6 +2,7 @@ package generation
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/curvato/steadycall/internal/cluster/registry"
@@ -28,6 +29,16 @@ func (g *Guard) ListMissingNodes() []*registry.Node {
 		return poll.listMissingNodes()
 	}
 	return nil
+}
+
+// IsWaitingWithoutReports reports whether the store shows a wait that has lasted firstLogDelay, and no running node.
+func (g *Guard) IsWaitingWithoutReports() bool {
+	poll := g.getRegistryPoll()
+	hasReported := func(node *registry.Node) bool {
+		return node.State != registry.StateRetired && node.Generation == poll.id
+	}
+	return poll != nil && poll.isCurrent && g.config.Loop.Now().Sub(poll.startTime) >= firstLogDelay &&
+		!slices.ContainsFunc(poll.records, hasReported)
 }
 
 // DescribeWait tells an operator why joins wait and what ends that. It is empty unless IsRecovering.

@@ -25,16 +25,19 @@ type registryPoll struct {
 	guard *Guard
 	id    string
 	// isActive is false once the wait has ended.
-	isActive func() bool
-	logTime  eventloop.Time
+	isActive           func() bool
+	startTime, logTime eventloop.Time
 	// isExempt, if it is set, selects the nodes whose reports are not needed.
 	isExempt func(*registry.Node) bool
 	// records is from the latest read of the registry.
 	records []*registry.Node
+	// isCurrent means that the latest read has succeeded.
+	isCurrent bool
 }
 
 func (g *Guard) newRegistryPoll(id string, isActive func() bool) registryPoll {
-	return registryPoll{guard: g, id: id, isActive: isActive, logTime: g.config.Loop.Now().Add(firstLogDelay)}
+	now := g.config.Loop.Now()
+	return registryPoll{guard: g, id: id, isActive: isActive, startTime: now, logTime: now.Add(firstLogDelay)}
 }
 
 // getRegistryPoll returns that of the present wait, or nil.
@@ -73,7 +76,7 @@ func (p *registryPoll) pollRegistry(hasRegistry func() bool, endWait func(done f
 		if !p.isActive() {
 			return
 		}
-		if err == nil {
+		if p.isCurrent = err == nil; p.isCurrent {
 			p.records = records
 		}
 		p.logIfDue()

@@ -6,7 +6,6 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/store"
-	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 // wait is one process's part in a waiting generation. The process first writes the tombstones and node records that it knows.
@@ -16,13 +15,12 @@ type wait struct {
 	registryPoll
 	// target writes only while this generation waits.
 	target                               roster.ReportTarget
-	startTime                            eventloop.Time
 	hasWrittenRegistry, hasWrittenCopies bool
 	hasWrittenTombstones, hasReported    bool
 }
 
 func (g *Guard) startWait(record Record) {
-	w := &wait{startTime: g.config.Loop.Now()}
+	w := &wait{}
 	w.registryPoll = g.newRegistryPoll(record.ID, func() bool { return g.wait == w })
 	w.target = roster.ReportTarget{
 		Store: reportStore{g.GetUnguarded(), record.newWaitingCondition()}, StartRevision: record.StartRevision,

@@ -44,6 +44,8 @@ func Run(ctx context.Context, process *role.Process) error {
 		MaxConnections:    maxConnections,
 		Region:            process.Config.Node.Region,
 		ExpectsData:       process.Config.Store.ExpectsData,
+
+		IsStoreWaitingAfterColdStart: peer.Store.IsWaitingAfterColdStart,
 	})
 	peer.Start(core)
 	var hasRefused atomic.Bool

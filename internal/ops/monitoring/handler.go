@@ -43,11 +43,11 @@ func AddProbes(routes *http.ServeMux, source Source) {
 	routes.Handle("GET /healthz", source.handleStatus(func(writer http.ResponseWriter, _ Status) { fmt.Fprintln(writer, "healthy") }))
 	routes.Handle("GET /readyz", source.handleStatus(func(writer http.ResponseWriter, status Status) {
 		if !status.IsReady {
-			http.Error(writer, strings.TrimSpace("not ready\n"+status.getGenerationWait()), http.StatusServiceUnavailable)
+			http.Error(writer, strings.TrimSpace("not ready\n"+status.describeWait()), http.StatusServiceUnavailable)
 			return
 		}
 		// A process stays ready while the generation waits, since members resume and operators act through it.
-		fmt.Fprintln(writer, strings.TrimSpace("ready\n"+status.getGenerationWait()))
+		fmt.Fprintln(writer, strings.TrimSpace("ready\n"+status.describeWait()))
 	}))
 }
 

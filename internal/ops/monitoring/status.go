@@ -38,6 +38,14 @@ type Status struct {
 	Webhooks      outbox.Counters `json:",omitzero"`
 }
 
+// describeWait names the wait that an operator may have to end, or is empty.
+func (s Status) describeWait() string {
+	if s.Gateway != nil && s.Gateway.StoreWait != "" {
+		return s.Gateway.StoreWait
+	}
+	return s.getGenerationWait()
+}
+
 func (s Status) getGenerationWait() string {
 	switch {
 	case s.Gateway != nil:

@@ -11,6 +11,7 @@ import (
 )
 
 // CheckMembers reads through every member, and passes done the results in the order of Config.Endpoints.
+// It repeats a failed read until its timeout, since gRPC fails one at once between two attempts to connect.
 // The reads affect neither the selection of a member nor the timeouts.
 func (c *Client) CheckMembers(done func([]store.MemberStatus)) {
 	go func() {
@@ -20,8 +21,13 @@ func (c *Client) CheckMembers(done func([]store.MemberStatus)) {
 		var group sync.WaitGroup
 		for index, member := range c.selector.endpoints {
 			group.Go(func() {
-				_, err := member.kv.Range(ctx, &pb.RangeRequest{Key: []byte(schema.ProbeKey), CountOnly: true})
-				statuses[index] = store.MemberStatus{Address: member.address, IsUp: err == nil}
+				for {
+					_, err := member.kv.Range(ctx, &pb.RangeRequest{Key: []byte(schema.ProbeKey), CountOnly: true})
+					statuses[index] = store.MemberStatus{Address: member.address, IsUp: err == nil}
+					if err == nil || !sleepUnlessCancelled(ctx, probeRetryInterval) {
+						return
+					}
+				}
 			})
 		}
 		group.Wait()

@@ -55,6 +55,8 @@ type endpoint struct {
 	// latestReply is nil before the first.
 	latestReply       atomic.Pointer[reply]
 	isRequestingReply atomic.Bool
+	// reportsColdStart is the result of the latest probe.
+	reportsColdStart atomic.Bool
 }
 
 // selection is the member that receives requests until one of them fails.
@@ -73,6 +75,8 @@ type selector struct {
 	// readLatency is measured by the probes.
 	readLatency     latency.RecentMinimum
 	connectionCount atomic.Uint64
+	// isSurvivor is set from the first selection on.
+	isSurvivor atomic.Bool
 
 	mutex sync.Mutex
 	// current is nil during a search, and found is closed when that ends.
@@ -162,9 +166,11 @@ func (s *selector) waitForSelection(ctx context.Context) (*selection, error) {
 
 // run selects members until ctx ends.
 func (s *selector) run(ctx context.Context) {
+	survivorCtx := metadata.AppendToOutgoingContext(ctx, survivorHeader, "true")
 	for member := s.findMember(ctx, nil); member != nil; {
 		s.logger.Debug("selected a store member", "endpoint", member.address)
-		member = s.useMember(ctx, member)
+		s.isSurvivor.Store(true)
+		member = s.useMember(survivorCtx, member)
 	}
 }
 
@@ -228,6 +234,7 @@ func (s *selector) probeMember(ctx context.Context, member *endpoint, margin tim
 	defer cancel()
 	startTime := time.Now()
 	response, err := member.kv.Range(ctx, &pb.RangeRequest{Key: []byte(schema.ProbeKey), CountOnly: true})
+	member.reportsColdStart.Store(errors.Is(err, errColdStart))
 	if err == nil {
 		s.readLatency.AddSample(time.Since(startTime))
 		member.recordReply(response.Header)

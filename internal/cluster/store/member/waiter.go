@@ -55,7 +55,7 @@ type waiter struct {
 
 // waitUntilStarted returns a running instance. It returns none if ctx ends, or with an error in store.listen.
 func (w *waiter) waitUntilStarted(ctx context.Context) (*instance, error) {
-	logTime := time.Now().Add(waitLogInterval)
+	logTime, serveTime, isServing := time.Now().Add(waitLogInterval), time.Now().Add(waitServerDelay), false
 	for ticks := time.Tick(pollInterval); ctx.Err() == nil; <-ticks {
 		if time.Now().After(w.diskCheckTime) {
 			databaseBytes := w.databaseBytes
@@ -67,6 +67,10 @@ func (w *waiter) waitUntilStarted(ctx context.Context) (*instance, error) {
 			return running, err
 		}
 		w.reason = err.Error()
+		if !isServing && time.Now().After(serveTime) {
+			isServing = true
+			defer w.member.serveWait()()
+		}
 		if time.Now().After(logTime) {
 			w.member.config.Logger.Warn("store member is waiting", "reason", w.reason)
 			logTime = time.Now().Add(waitLogInterval)
