@@ -3,12 +3,16 @@ package generation
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/roster"
 )
 
 // maxWriteCount rooms are written at once. More end a report sooner, until the store's deadline is exceeded.
 const maxWriteCount = 16
+
+// ReportRepeatInterval spaces the calls of RepeatReport.
+const ReportRepeatInterval = time.Second
 
 // Owner is what a report needs of the rooms that the node owns.
 type Owner struct {
@@ -46,6 +50,21 @@ func (a *Archive) StartReport(target roster.ReportTarget, owner Owner, done func
 
 // EndReport follows the opening of the generation.
 func (a *Archive) EndReport() { a.report = nil }
+
+// RepeatReport reports again the copies with members whose owner hasFailed, if the report is otherwise finished. That owner
+// may have begun to replace this node's report with its own, and left the room incomplete.
+func (a *Archive) RepeatReport(hasFailed func(owner roster.Grant) bool) {
+	r := a.report
+	if r == nil || r.writeCount+len(r.unread) > 0 {
+		return
+	}
+	for _, room := range slices.Sorted(maps.Keys(a.copies)) {
+		if header := a.copies[room].Header; header.MemberCount > 0 && hasFailed(header.Owner) {
+			r.unread = append(r.unread, room)
+		}
+	}
+	r.advance()
+}
 
 func (r *report) addRoom(room string) {
 	r.unread = append(r.unread, room)

@@ -1,12 +1,19 @@
 package generation
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/store"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
+
+// abandonedRoomTimeout is how long an incomplete header must stay unchanged before its room ends. A holder needs up to
+// ReportRepeatInterval to read it, and then waits 2 s for the node that wrote it.
+const abandonedRoomTimeout = 5 * time.Second
 
 // wait is one process's part in a waiting generation. The process first writes the tombstones and node records that it knows.
 // A node also writes its copies, and then its own record, which is its report. So a gateway
@@ -17,10 +24,12 @@ type wait struct {
 	target                               roster.ReportTarget
 	hasWrittenRegistry, hasWrittenCopies bool
 	hasWrittenTombstones, hasReported    bool
+	// incompleteTimes has, by its encoding, when a gateway first read each incomplete header.
+	incompleteTimes map[string]eventloop.Time
 }
 
 func (g *Guard) startWait(record Record) {
-	w := &wait{}
+	w := &wait{incompleteTimes: map[string]eventloop.Time{}}
 	w.registryPoll = g.newRegistryPoll(record.ID, func() bool { return g.wait == w })
 	w.target = roster.ReportTarget{
 		Store: reportStore{g.GetUnguarded(), record.newWaitingCondition()}, StartRevision: record.StartRevision,
@@ -103,8 +112,14 @@ func (w *wait) endUnprovenRooms(done func(error)) {
 			done(err)
 			return
 		}
-		roster.EndUnprovenRooms(w.target, tombstones, g.floor, g.config.Loop.GetWallTime().ToStandard(), done)
+		roster.EndUnprovenRooms(w.target, tombstones, g.floor, g.config.Loop.GetWallTime().ToStandard(), w.mayBeRestored, done)
 	})
+}
+
+func (w *wait) mayBeRestored(incomplete roster.Header) bool {
+	now := w.guard.config.Loop.Now()
+	w.incompleteTimes[incomplete.Encoded] = cmp.Or(w.incompleteTimes[incomplete.Encoded], now)
+	return now.Sub(w.incompleteTimes[incomplete.Encoded]) < abandonedRoomTimeout
 }
 
 // openGeneration ends the wait. Several gateways may run it at once.

@@ -22,9 +22,13 @@ type ReportTarget struct {
 
 // EndUnprovenRooms raises the loss floor above known and every stored room. It then empties each room whose members
 // may have left in the lost history: no node has reported them, or one of tombstones, which is by room, supersedes the
-// latest report. After an error it must be called again.
-func EndUnprovenRooms(target ReportTarget, tombstones map[string][]Tombstone, known Floor, wallTime time.Time, done func(error)) {
+// latest report. It changes nothing while mayBeRestored holds for an incomplete room. After an error it must be called again.
+func EndUnprovenRooms(
+	target ReportTarget, tombstones map[string][]Tombstone, known Floor, wallTime time.Time,
+	mayBeRestored func(Header) bool, done func(error),
+) {
 	var unproven []Header
+	var incompleteErr error
 	var tombstonePuts []store.Operation
 	ScanHeaders(target, func(headers []Header) {
 		for _, header := range headers {
@@ -34,13 +38,16 @@ func EndUnprovenRooms(target ReportTarget, tombstones map[string][]Tombstone, kn
 			}
 			isSuperseded := slices.ContainsFunc(tombstones[header.Room], func(t Tombstone) bool { return t.Supersedes(header) })
 			isUnreported := header.MemberCount > 0 && header.Revision < target.StartRevision
+			if header.IsIncomplete && header.Revision >= target.StartRevision && mayBeRestored(header) {
+				incompleteErr = ErrIncomplete
+			}
 			if isSuperseded || isUnreported || header.IsIncomplete {
 				unproven = append(unproven, header)
 				tombstonePuts = append(tombstonePuts, header.listFinalTombstonePuts(!isUnreported)...)
 			}
 		}
 	}, func(err error) {
-		if err != nil {
+		if err = cmp.Or(err, incompleteErr); err != nil {
 			done(err)
 			return
 		}

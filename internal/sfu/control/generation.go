@@ -8,6 +8,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/sfu/detector"
 	"github.com/curvato/steadycall/internal/sfu/storeaccess"
 )
 
@@ -24,6 +25,14 @@ func (n *Node) openStore() {
 	n.loop.RunEvery(archiveSweepInterval, func() {
 		n.archive.RemoveExpired(n.store, n.clock.GetLowerBound(), n.isRoomHeld)
 	})
+	n.loop.RunEvery(generation.ReportRepeatInterval, func() { n.archive.RepeatReport(n.mayHaveFailed) })
+}
+
+// mayHaveFailed is false for this node, and for a process that is known to run.
+func (n *Node) mayHaveFailed(owner roster.Grant) bool {
+	peer := n.monitor.GetPeer(owner.Address)
+	isRunning := peer != nil && peer.IsUp(detector.StandbyTimeout) && peer.Incarnation == owner.Incarnation
+	return !isRunning && owner.Address != n.self.Address
 }
 
 // listNodeRecords includes the exits that were announced while the store was down.

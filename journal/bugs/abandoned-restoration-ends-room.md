@@ -1,0 +1,18 @@
+# A room ended if its owner crashed while writing it back
+
+**Found by** the fault search with all options (seed 75).
+
+**How it showed.** The store was rolled back, and one node crashed during the reports. The members of its room got `roster-lost`, although both standbys had whole copies.
+
+**Cause.** The owner replaces a standby's report, since its next write compares its exact header. That takes at least two transactions, of which the first marks the header as incomplete. The standbys had finished reporting, so nobody repaired the room, and the gateway ended it.
+
+**Fix.** While the generation waits, a node reports a copy again each second unless it knows that the copy's owner runs. A gateway ends an incomplete room only after its header has stayed unchanged for 5 s. A repeated report is the same as a late one, which was always possible.
+
+| Option | Verdict |
+|---|---|
+| Restore in one transaction | It fits only rooms with under 128 keys. |
+| Start a further generation | A room whose only report came from the crashed node would then end, and an operator might have to repeat `open-generation`. |
+
+**Cost.** Joins wait about 3 s longer after such a crash, or 5 s if no copy remains. During a wait, a node reads the headers of its failed owners' rooms each second.
+
+**Tests.** `abandoned_restoration_test.go` in `internal/sfu/control`, and `owner-crashes-during-restoration.yaml` of the search.
