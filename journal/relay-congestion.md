@@ -43,7 +43,7 @@ A loss without a delay never withholds a lowest layer, since it may be random. S
 ## What went wrong
 
 - An independent tester (a model) lengthened a route by 40 ms at 3% random loss, on processes. That counted as a full queue, each interval lowered the estimate to 85% of what was still sent, and all cameras stopped for 27 s.
-  A steady delay now needs over 10% loss, and becomes the new base once half the bitrate, or 4 s of cuts, have not changed it. The gap is 0.2 s.
+  A steady delay now needs over 10% loss, and becomes the new base [after 4 s](#several-rooms-on-one-link). The gap is 0.2 s.
 - The same tester capped the path for 2 s, and had no video for 12.5 s, against 2.2 s without any control. Faster growth after a first congestion gave 4.8 s. Keeping the lowest layers for the first 2 s gave 2.4 s.
   A path that cannot carry even those now damages audio for that much longer.
 - A queue first needed 30 ms of delay. Behind a buffer of 20 ms the relay then kept its parity, sent 6.9 Mbps into 1.5, and stalled for 97%. With heavy loss, 10 ms now suffice.
@@ -57,6 +57,35 @@ A loss without a delay never withholds a lowest layer, since it may be random. S
 - Each change to a lower layer freezes a tile until its keyframe. The probes of a lasting bottleneck therefore stall 1 to 4% of the time, and the upper layers return up to 38 s after its end.
 - The relay has no pacer, so it uses only a quarter to a third of a link with a buffer of 5 ms.
 - The lowest layers are sent even beyond the egress limit, and a VP9 stream with spatial layers counts as one.
-- Each room's section estimates the path by itself. Their fairness to each other and to TCP is not measured.
+- Each room's section estimates the path by itself. Their fairness to TCP is not measured.
 
-**Open: several rooms on one bottleneck.** An independent tester (a model) ran five rooms over one link of 2 Mbps with a buffer of 200 ms. They received 73 to 84% of their audio, against 68% without any control and 97 to 100% before cba6ff07. Each section estimates alone, so it finds that sending less does not help. Undoing that commit would bring back cameras that heavy random loss stops. One estimate for each pair of nodes is the likely fix, and was not attempted.
+## Several rooms on one link
+
+An independent tester (a model) ran five rooms over one link of 2 Mbps with a buffer of 200 ms, and they received 73 to 84% of their audio. A channel took a steady delay for a longer route if its own cuts had not changed it, which is always so while others keep the queue full.
+It then sent its lowest layers and full parity again, 1.6 times its demand. Even the least parity, one datagram every 50 ms, kept a tight link's queue from draining.
+
+Two rules replace that. A longer route is a delay that rose in one step and then stayed for two windows of 2 s, since a queue passes through lower delays whoever fills it. And no parity is sent while the queue is severe.
+
+The table has the audio received in virtual time, from 6 to 56 s after the cap, for two seeds. Each room has one camera, and needs 0.2 Mbps without it. The rules were tuned on these runs.
+
+| Rooms, tile, path, buffer | Before | The step alone | Both rules |
+|---|---|---|---|
+| 5, 180p, 1.05 Mbps, 200 ms | 50, 46% | 92, 77% | 99, 100% |
+| 5, 720p, 1.2 Mbps, 200 ms | 57, 55% | 100, 98% | 100, 99% |
+| 5, 180p, 1.2 Mbps, 50 ms | 100, 61% | 100, 100% | 100, 100% |
+| 5, 180p, 1.2 Mbps, 1 s | 97, 98% | 97, 98% | 98, 98% |
+| 10, 360p, 2.4 Mbps, 100 ms | 56, 58% | 98, 99% | 100, 100% |
+| 1, 180p, 0.2 Mbps, 1 s | 35, 35% | 35, 35% | 85, 86% |
+
+Random losses of 3 to 25%, with and without a route that is longer by 15 to 200 ms, have no stall and 100% of their audio, as before. At 40 and 50% the audio is within 2 points of what it was.
+
+| Option | Verdict |
+|---|---|
+| One estimate for each pair of nodes | Not built. The tester's link carried four pairs, so each would still have found that sending less does not help. It also needs state that workers share. |
+| Keep "half the bitrate has changed nothing" beside the step | A sudden overload by ten times fills a small buffer in one step, and half is still too much: 67 to 80% of the audio behind 20 and 30 ms. |
+| Count the 4 s within a run of congested intervals | A random loss of 12% keeps ending the run, so a route that was 15 ms longer stayed on the fallback stream. |
+| Compare the latest interval with the lowest raised delay | A draining queue equals its own lowest delay: 91% in one run. Hence two windows. |
+
+**Cost.** A jitter of 20 ms just before a step looks like a filling queue. If the longer route also loses 20%, cameras then stay on their fallback stream for most of the next minute, with 36 to 55% of stall, in five of six runs. Before, they stalled for 0 to 16%. A jitter of 5 ms has no such effect.
+
+**Open.** A channel that opens on a full queue has no lower delay to compare with, and sees only a loss. If three or four of five rooms do, they receive 82 to 92% of their audio in most runs, and less in the marked test. Withholding at a loss alone would bring back the cameras that random loss stops. A buffer of 15 ms is often taken for none.

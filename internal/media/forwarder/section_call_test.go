@@ -29,6 +29,8 @@ type sectionCall struct {
 	regionLoss float64
 	// bottleneck is the path from section 0 to the other regions.
 	bottleneck bottleneck
+	// firstRoom is the call whose loop and bottleneck this one uses. It may be this one.
+	firstRoom *sectionCall
 	// inspectDatagram, if set, sees each datagram that is sent.
 	inspectDatagram func(destination *sectionOwner, datagram []byte)
 }
@@ -49,11 +51,22 @@ type sectionOwner struct {
 // newSectionCall opens a section in each of regions.
 func newSectionCall(t testing.TB, regions ...string) *sectionCall {
 	call := &sectionCall{testCall: newTestCall(t)}
+	call.firstRoom = call
+	return call.openSections(regions)
+}
+
+// addRoom opens another room on further nodes, which share the bottleneck.
+func (c *sectionCall) addRoom(regions ...string) *sectionCall {
+	call := &sectionCall{testCall: &testCall{t: c.t, loop: c.loop, random: c.random}, firstRoom: c}
+	return call.openSections(regions)
+}
+
+func (c *sectionCall) openSections(regions []string) *sectionCall {
 	for index, region := range regions {
-		call.owners = append(call.owners, call.addNode(relay.Section{Endpoint: relay.Endpoint{Index: index, Region: region}}, call.loop))
+		c.owners = append(c.owners, c.addNode(relay.Section{Endpoint: relay.Endpoint{Index: index, Region: region}}, c.loop))
 	}
-	call.updateTopologies()
-	return call
+	c.updateTopologies()
+	return c
 }
 
 // addNode starts the next owner of section.
@@ -94,7 +107,7 @@ func (c *sectionCall) sendDatagram(source, destination *sectionOwner, datagram [
 			return
 		}
 		if source.Index == 0 {
-			addedDelay, isDropped := c.bottleneck.addPacket(c.loop.Now(), len(datagram))
+			addedDelay, isDropped := c.firstRoom.bottleneck.addPacket(c.loop.Now(), len(datagram))
 			if delay += addedDelay; isDropped {
 				return
 			}

@@ -22,8 +22,8 @@ const (
 	MaxAge = time.Second
 	// packetOverhead is the headers of IPv6 and UDP.
 	packetOverhead = 48
-	// Repair traffic must not cause the loss that it repairs. A path with a queue gets the least parity, and
-	// retransmissions for resendShare of its other bytes, in bursts of up to maxResendCredit bytes.
+	// Repair traffic must not cause the loss that it repairs. A path with a recent queue gets the least parity, none while
+	// that is severe, and retransmissions for resendShare of its other bytes, in bursts of up to maxResendCredit bytes.
 	resendShare, maxResendCredit = 0.4, 32 << 10
 	maxResendCount               = 3
 	feedbackInterval             = 50 * time.Millisecond
@@ -222,6 +222,9 @@ func (c *Channel) handleFeedback(body []byte, peerTime eventloop.Time) {
 	hasQueue := c.congestion.hasRecentQueue(now)
 	if hasQueue {
 		c.encoder.lossRate = min(report.lossRate, initialLossRate)
+		if c.congestion.wasSevere {
+			c.encoder.lossRate = 0
+		}
 	}
 	for _, lowBits := range report.missing {
 		sequence := rtppacket.UnwrapSequence(c.sequence, lowBits)

@@ -66,10 +66,7 @@ type congestionEstimator struct {
 	previousDelay           time.Duration
 	previousBitrate         bwe.Bitrate
 	wasCongested, wasSevere bool
-	// These are from the first decrease of the present run of congested intervals, or 0.
-	peakBitrate bwe.Bitrate
-	peakDelay   time.Duration
-	peakTime    eventloop.Time
+	route                   routeDetector
 	// baseDelays are the lowest of the period that began at baseTime, and of the previous one.
 	baseDelays [2]time.Duration
 	baseTime   eventloop.Time
@@ -88,6 +85,10 @@ func (e *congestionEstimator) addReport(now, sendTime, arrivalTime eventloop.Tim
 		return
 	default:
 		e.minDelay = min(e.minDelay, delay)
+		if routeDelay, isLonger := e.route.addDelay(now, delay, e.getBaseDelay()); isLonger {
+			e.baseDelays = [2]time.Duration{routeDelay, routeDelay}
+			e.limit.IsCertain, e.queueTime, e.severeDuration = false, 0, 0
+		}
 		if duration < minInterval || count < minIntervalCount && duration < maxInterval {
 			return
 		}
@@ -104,27 +105,20 @@ func (e *congestionEstimator) finishInterval(now eventloop.Time, duration time.D
 	start := &e.startCounts
 	lossRate := float64(counts.lostCount-start.lostCount) / float64(counts.highestSequence-start.highestSequence)
 	bitrate := bwe.ComputeBitrate(int(counts.byteCount-start.byteCount), duration)
-	queueDelay := e.minDelay - min(e.baseDelays[0], e.baseDelays[1])
+	queueDelay := e.minDelay - e.getBaseDelay()
 	isLossy := lossRate > minCongestionLoss && counts.gapCount-start.gapCount >= minGapCount
 	isGrowing := queueDelay > minQueueDelay && e.minDelay-e.previousDelay > minQueueGrowth
 	isCongested := isGrowing || isLossy
 	isSevere := isGrowing && queueDelay > severeQueueDelay || isLossy && (queueDelay > minShallowDelay || lossRate > minPolicerLoss)
 	switch {
 	case !isCongested:
-		if e.peakBitrate = 0; e.holdTime == firstHoldTime && e.limit.Bitrate != 0 && queueDelay < minShallowDelay {
+		if e.holdTime == firstHoldTime && e.limit.Bitrate != 0 && queueDelay < minShallowDelay {
 			e.limit.Bitrate = max(e.limit.Bitrate, bitrate)
 		}
 		e.raiseLimit(now, min(duration, maxInterval))
 	case !e.wasCongested:
 		// One interval may be an outage, or a keyframe.
-	case e.hasSentLess(now, bitrate) && (e.minDelay-e.peakDelay).Abs() < minShallowDelay && queueDelay > minShallowDelay:
-		// Sending less has changed neither the delay nor the loss, so they are those of a longer route.
-		e.baseDelays, e.limit.IsCertain, e.queueTime = [2]time.Duration{e.minDelay, e.minDelay}, false, 0
-		e.severeDuration = 0
 	default:
-		if e.peakBitrate == 0 {
-			e.peakBitrate, e.peakDelay, e.peakTime = bitrate, e.minDelay, now
-		}
 		e.lowerLimit(now, max(bitrate, e.previousBitrate).Scale(decreaseFactor))
 		if isSevere && e.wasSevere {
 			if e.queueTime = now; queueDelay > minShallowDelay {
@@ -136,9 +130,8 @@ func (e *congestionEstimator) finishInterval(now eventloop.Time, duration time.D
 	e.previousDelay, e.previousBitrate, e.wasCongested, e.wasSevere = e.minDelay, bitrate, isCongested, isSevere
 }
 
-// hasSentLess reports whether the present congestion has outlasted half of the bitrate, or every cut that it can cause.
-func (e *congestionEstimator) hasSentLess(now eventloop.Time, bitrate bwe.Bitrate) bool {
-	return e.peakBitrate != 0 && (bitrate < e.peakBitrate/2 || now.Sub(e.peakTime) > 2*minSevereDuration)
+func (e *congestionEstimator) getBaseDelay() time.Duration {
+	return min(e.baseDelays[0], e.baseDelays[1])
 }
 
 func (e *congestionEstimator) raiseLimit(now eventloop.Time, duration time.Duration) {
