@@ -108,9 +108,19 @@ func (h Header) Precedes(other Header) bool {
 		return true
 	}
 	if h.IsOtherRoom(other) {
-		return h.CreationTime < other.CreationTime
+		if h.CreationTime < other.CreationTime {
+			return !other.isVoidClaim(h)
+		}
+		return h.isVoidClaim(other)
 	}
 	return cmp.Or(cmp.Compare(h.Owner.Epoch, other.Owner.Epoch), cmp.Compare(h.WriteTime, other.WriteTime)) < 0
+}
+
+// isVoidClaim reports whether h is only the claim of a new room, in a store that had lost the earlier room of that name.
+// A claim that was delayed can commit before anyone has noticed the loss. After a deletion, h would have a higher version.
+func (h Header) isVoidClaim(earlier Header) bool {
+	isUnused := h.Owner.Address != "" && h.LastEpoch == h.Owner.Epoch && h.MemberCount == 0 && h.RemovalExpiry == 0
+	return isUnused && h.Version < earlier.Version
 }
 
 // encode must follow the last change to a header that is to be written.

@@ -69,7 +69,13 @@ func (r *Room) handleAttach(a *attachment) {
 
 func (r *Room) bindAfterCommit(a *attachment, id protocol.MemberID) {
 	r.writer.RunAfterCommit(func() {
-		if member := r.members.Get(id); member == nil {
+		member := r.members.Get(id)
+		if member != nil && a.hasStagedJoin && a.hasProbedStore && !member.state.IsFromBackup {
+			// The probe has committed in a generation that accepts the token, so the join precedes any later loss.
+			// It may have replaced a member, which a refusal could not undo.
+			member.needsNewToken = false
+		}
+		if member == nil {
 			a.Refuse(r.newLeftError(&roster.Record{Member: protocol.Member{ID: id}, RequestID: a.Request.Member.RequestID}))
 		} else if a.hasStagedJoin && !a.IsClosed() && a.member == nil && !member.needsNewToken {
 			member.confirmAttachment(a)
