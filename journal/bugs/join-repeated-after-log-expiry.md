@@ -18,6 +18,9 @@ So the transaction that deletes or trims a room now appends its last joins to on
 
 **Cost.** Up to 4 KB in each of 4,096 records, and in the reply to such a claim. A deletion takes one more read. Tokens that expire within 10 minutes of their leave add nothing.
 
-**Still open.** A bucket keeps 256 joins. A takeover does not read the record, because that would add 4 KB to each of thousands of urgent claims.
+**After a takeover.** The claim does not read the record, because that would add 4 KB to each of thousands of urgent claims. The new owner reads it before its first new join, which therefore takes one more round trip to the store, also after a move. Rooms without a join read nothing.
+Skipping the read for a token of the last 10 minutes was rejected, since that would trust the issuer's clock.
+
+**Still open.** A bucket keeps 256 joins. Any bound on the archive leaves such a case.
 
 **Tests.** `late_request_test.go` in `internal/sfu/control`.

@@ -10,7 +10,8 @@ import (
 )
 
 // The transaction that deletes an ended room's log keeps the joins that may still be repeated, in a record of the room's
-// bucket. So they do not keep the room in the store, and their total size is bounded. The claim of an empty room reads it.
+// bucket. So they do not keep the room in the store, and their total size is bounded. The claim of an empty room reads it,
+// and any other owner does before its first join.
 const (
 	// maxArchivedJoins makes a record about 4 KB, and all of them 18 MB. The oldest joins are dropped first.
 	maxArchivedJoins = 256
@@ -38,6 +39,32 @@ func parseArchivedJoins(entries []store.Entry) (joins archivedJoins, revision in
 	}
 	joins, _ = schema.Decode[archivedJoins](entries[0])
 	return joins[len(joins)%archivedJoinBytes:], entries[0].Revision
+}
+
+// HasArchivedJoins reports whether FindFormerJoin covers the joins from before the room's last deletion.
+func (w *Writer) HasArchivedJoins() bool { return w.hasArchivedJoins }
+
+// ReadArchivedJoins calls done once HasArchivedJoins holds, unless the Writer is closed before. While an earlier call is
+// in progress it has no effect.
+func (w *Writer) ReadArchivedJoins(done func()) {
+	if w.isReadingArchivedJoins || w.isClosed {
+		return
+	}
+	w.isReadingArchivedJoins = true
+	w.ReadAsOwner(newArchivedJoinsGet(w.header.Room), func(entries []store.Entry, err error) {
+		switch {
+		case w.isClosed:
+		case err != nil:
+			w.loop.RunAfter(RetryInterval, func() {
+				w.isReadingArchivedJoins = false
+				w.ReadArchivedJoins(done)
+			})
+		default:
+			w.archivedJoins, _ = parseArchivedJoins(entries)
+			w.hasArchivedJoins = true
+			done()
+		}
+	})
 }
 
 func hashArchivedJoin(room string, record *Record) uint64 {

@@ -45,7 +45,7 @@ func writeClaim(loop *eventloop.Loop, target store.Store, header Header, owner G
 			return
 		}
 		buildWriter(loop, target, stored, func(writer *Writer) {
-			writer.FirstMessagePage, writer.archivedJoins = messagePage, archived
+			writer.FirstMessagePage, writer.archivedJoins, writer.hasArchivedJoins = messagePage, archived, header.MemberCount == 0
 			done(writer, nil)
 		})
 	}

@@ -59,8 +59,9 @@ type Writer struct {
 	// recentRemovals holds the last of those, in the order of their commits.
 	recentRemovals []Removal
 	attempts       attemptKeys
-	// archivedJoins is empty unless the room was claimed without members.
-	archivedJoins archivedJoins
+	// archivedJoins is empty until hasArchivedJoins.
+	archivedJoins                            archivedJoins
+	hasArchivedJoins, isReadingArchivedJoins bool
 	// ackedVersions holds the version that the Copy of each holder is known to have reached.
 	ackedVersions map[Grant]uint64
 	// commandID is set during StageCommand.

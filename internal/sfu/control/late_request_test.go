@@ -65,13 +65,39 @@ func TestJoinThatIsRepeatedInALaterMeetingOfATrimmedRoomAddsNoMember(t *testing.
 }
 
 func TestArchivedJoinThatIsRepeatedAfterATakeoverAddsNoMember(t *testing.T) {
-	expectedfailure.Mark(t, "only the claim of an empty room reads the archived joins")
+	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
 	former := joinAndLeaveWithLongToken(c)
 	c.Loop.RunFor(2 * roster.Retention)
 	c.StartRoom(room, 1)
 	killRoomOwner(c)
 	c.Loop.RunFor(3 * time.Second)
+	checkRepeatedJoinHasLeft(t, c, former)
+}
+
+func TestJoinWaitsForTheArchivedJoinsThroughAnOutageOfTheStore(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{})
+	c.StartRoom(room, 2)
+	killRoomOwner(c)
+	c.Loop.RunFor(3 * time.Second)
+	c.IsStoreDown = true
+	newcomers := []*client{c.NewClient(room).Start(), c.NewClient(room).Start()}
+	c.Loop.RunFor(5 * time.Second)
+	c.IsStoreDown = false
+	for _, newcomer := range newcomers {
+		c.WaitUntil(2*time.Second, "the newcomer has joined", newcomer.IsConfirmed)
+	}
+}
+
+func TestJoinThatIsDisplacedFromTheArchiveAddsNoMember(t *testing.T) {
+	expectedfailure.Mark(t, "a bucket of rooms keeps only its last 256 joins")
+	c := controltest.New(t, controltest.Options{})
+	former := joinAndLeaveWithLongToken(c)
+	for range 256 {
+		joinAndLeaveWithLongToken(c)
+	}
+	c.Loop.RunFor(2 * roster.Retention)
 	checkRepeatedJoinHasLeft(t, c, former)
 }
 

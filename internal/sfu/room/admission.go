@@ -93,6 +93,11 @@ func (r *Room) admitJoin(a *attachment, refusal *protocol.Error) (section int, i
 		r.writer.RunAfterCommit(func() { a.Refuse(wire.NewCancelledError()) })
 		return 0, false
 	}
+	if !r.writer.HasArchivedJoins() {
+		r.deferred = append(r.deferred, func() { r.handleAttach(a) })
+		r.writer.ReadArchivedJoins(r.RunDeferred)
+		return 0, false
+	}
 	if former := r.writer.FindFormerJoin(request); former != nil {
 		a.Refuse(protocol.NewLeftError(former.ID, former.Reason))
 		return 0, false

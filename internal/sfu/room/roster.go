@@ -88,7 +88,7 @@ func (r *Room) runAfterLoad(callback func()) {
 	}
 }
 
-// RunDeferred repeats the requests that have waited for the claim, or for Host.IsDeferringJoins.
+// RunDeferred repeats the requests that have waited for the claim, the archived joins or Host.IsDeferringJoins.
 func (r *Room) RunDeferred() {
 	// The end of a move may precede the claim.
 	if r.writer == nil {
