@@ -46,6 +46,19 @@ func TestLeaveFollowsTheEchoFromANewOwner(t *testing.T) {
 	expectEqual(t, "DataUnconfirmed events", 0, len(getEvents[DataUnconfirmed](f)))
 }
 
+func TestConfirmationWithoutTheDataRightReleasesTheLeave(t *testing.T) {
+	f := newJoinedFixture(t)
+	f.sendTexts("a")
+	joined := protocol.Joined{MemberID: ownID, Rights: protocol.Rights{CanSubscribe: true}, IsProvisional: true}
+	f.receive(protocol.ServerMessage{Joined: new(joined)})
+	f.client.Leave()
+	expectEqual(t, "DataUnconfirmed events before the confirmation", 0, len(getEvents[DataUnconfirmed](f)))
+	joined.IsProvisional, joined.IsConfirmation = false, true
+	f.receive(protocol.ServerMessage{Joined: &joined})
+	expectEqual(t, "DataUnconfirmed events", 1, len(getEvents[DataUnconfirmed](f)))
+	expectEqual(t, "leaves", 1, len(getSent(f, getLeave)))
+}
+
 func TestUnacknowledgedDataIsReportedBeforeClosed(t *testing.T) {
 	f := newJoinedFixture(t)
 	f.sendTexts("a", "b")
