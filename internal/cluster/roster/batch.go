@@ -25,18 +25,12 @@ type batch struct {
 func (w *Writer) buildBatch() *batch {
 	w.addFormerJoins()
 	changes, _ := w.Staged.GetChanges(w.Committed.version)
-	built := &batch{removals: slices.Clone(w.stagedRemovals[:min(len(w.stagedRemovals), maxBatchSize)])}
-	// A removal takes the place of a change, and commits no later than its leave.
-	freeCount, maxExpiredCount := maxBatchSize-len(built.removals), maxBatchSize
-	if len(built.removals) < len(w.stagedRemovals) {
-		freeCount, maxExpiredCount = 0, 0
+	changeCount, removalCount := w.selectBatchSize(changes)
+	built := &batch{changes: slices.Clone(changes[:changeCount]), removals: slices.Clone(w.stagedRemovals[:removalCount])}
+	maxExpiredCount := maxBatchSize
+	if slices.ContainsFunc(w.stagedRemovals[removalCount:], newFormerJoinsKey().hasSameKey) {
+		maxExpiredCount = 0
 	}
-	changeCount := min(len(changes), freeCount)
-	// A replacement's leave commits in the same transaction as its join.
-	if changeCount > 0 && changeCount < len(changes) && changes[changeCount-1].Reason == protocol.LeaveReplaced {
-		changeCount--
-	}
-	built.changes = slices.Clone(changes[:changeCount])
 	w.addMessageWrite(built)
 	built.header, w.isHeaderStaged = w.buildHeader(built.changes), len(built.removals) < len(w.stagedRemovals)
 	tombstones := w.takeTombstones(&built.header)
@@ -57,7 +51,7 @@ func (w *Writer) buildBatch() *batch {
 			operations = append(operations, removal.newPut(room))
 		}
 	}
-	built.expiredRemovals = w.listExpiredRemovals(freeCount - len(built.changes))
+	built.expiredRemovals = w.listExpiredRemovals(maxBatchSize - changeCount - removalCount)
 	for _, removal := range built.expiredRemovals {
 		operations = append(operations, store.Operation{Kind: store.Delete, Key: removal.getKey(room)})
 	}
@@ -74,6 +68,27 @@ func (w *Writer) buildBatch() *batch {
 	operations = w.attempts.appendOperations(operations, room)
 	built.transaction = store.Transaction{If: newHeaderCondition(w.header), Then: operations, Else: []store.Operation{newHeaderGet(room)}}
 	return built
+}
+
+// selectBatchSize returns how many of the staged changes and Removals the next transaction has. A Removal takes the place
+// of a change. Both commit in the order of their staging, since a Removal may refer to every earlier change.
+func (w *Writer) selectBatchSize(changes []Change) (changeCount, removalCount int) {
+	for changeCount < len(changes) || removalCount < len(w.stagedRemovals) {
+		// A change commits with the Removals that directly precede it, and a replacement's leave with its join.
+		nextRemovalCount, _ := slices.BinarySearch(w.stagedRemovalVersions, w.Committed.version+uint64(changeCount)+1)
+		nextChangeCount := min(changeCount+1, len(changes))
+		if nextChangeCount < len(changes) && changes[changeCount].Reason == protocol.LeaveReplaced {
+			nextChangeCount++
+		}
+		if nextChangeCount+nextRemovalCount > maxBatchSize {
+			if changeCount == 0 {
+				removalCount = min(nextRemovalCount, maxBatchSize)
+			}
+			break
+		}
+		changeCount, removalCount = nextChangeCount, nextRemovalCount
+	}
+	return changeCount, removalCount
 }
 
 func (w *Writer) buildHeader(changes []Change) Header {

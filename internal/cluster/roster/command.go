@@ -93,5 +93,7 @@ func (w *Writer) StageCallResult(id CommandID, result CallResult) {
 func (w *Writer) FindCallResult(id CommandID) (result CallResult, isFound bool) {
 	key, hasKey := w.getCallKey(id)
 	removal := w.getRemoval(key)
-	return removal.Result, hasKey && w.isActive(removal) && removal.Result.Digest == hashValue(id)
+	// A room that is restored over another of its name keeps that one's keys, whose versions it may not have reached.
+	isOwn := removal.Result.Digest == hashValue(id) && removal.Result.Version <= w.Staged.version
+	return removal.Result, hasKey && w.isActive(removal) && isOwn
 }

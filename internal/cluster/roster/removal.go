@@ -112,7 +112,7 @@ func (w *Writer) stageRemoval(removal Removal) {
 // addRemoval is stageRemoval that causes no write.
 func (w *Writer) addRemoval(removal Removal) {
 	removal = removal.mergeTimes(w.getRemoval(removal))
-	w.stagedRemovals = append(w.stagedRemovals, removal)
+	w.stagedRemovals, w.stagedRemovalVersions = append(w.stagedRemovals, removal), append(w.stagedRemovalVersions, w.Staged.version)
 	w.stagedHeader.RemovalExpiry = max(w.stagedHeader.RemovalExpiry, removal.Expiry)
 }
 
@@ -157,6 +157,7 @@ func (w *Writer) commitRemovals(committed *batch) {
 	kept := slices.DeleteFunc(slices.Clone(w.removals), func(removal Removal) bool { return slices.ContainsFunc(replaced, removal.hasSameKey) })
 	w.removals = mergeRemovals(kept, committed.removals)
 	w.stagedRemovals, w.removalCount = w.stagedRemovals[len(committed.removals):], w.removalCount+len(committed.removals)
+	w.stagedRemovalVersions = w.stagedRemovalVersions[len(committed.removals):]
 	w.recentRemovals = append(w.recentRemovals, committed.removals...)
 	w.recentRemovals = w.recentRemovals[max(len(w.recentRemovals)-maxRecentRemovals, 0):]
 }

@@ -60,6 +60,31 @@ func TestRemovalsCommitBeforeTheirCallbacksAndExpire(t *testing.T) {
 	}
 }
 
+func TestRemovalCommitsAfterEarlierChangesAndWithTheNextOne(t *testing.T) {
+	for _, changesPerRemoval := range []int{1, 2, 7, maxBatchSize, 3 * maxBatchSize} {
+		s := newUnreliableStore(1)
+		writer := s.claimRoom(t)
+		var versions []uint64
+		for index := range 6 * maxBatchSize {
+			if index%changesPerRemoval == 0 {
+				versions = append(versions, writer.Staged.GetVersion())
+				writer.StageCallResult(CommandID{CallID: uint64(index + 1)}, CallResult{Version: writer.Staged.GetVersion()})
+			}
+			// The later joins replace members.
+			writer.StageJoin(newRecord(fmt.Sprint(index%100), fmt.Sprint(index)))
+		}
+		writer.HandleWrite = func() {
+			version := writer.Committed.GetVersion()
+			if expectedCount, _ := slices.BinarySearch(versions, version); len(writer.removals) != expectedCount {
+				t.Fatalf("changesPerRemoval %d: version %d has %d removals, expected %d", changesPerRemoval, version, len(writer.removals), expectedCount)
+			}
+		}
+		if s.loop.RunFor(time.Second); writer.Committed.GetVersion() != writer.Staged.GetVersion() {
+			t.Fatalf("changesPerRemoval %d: the committed version is %d, expected %d", changesPerRemoval, writer.Committed.GetVersion(), writer.Staged.GetVersion())
+		}
+	}
+}
+
 func TestRemovalOutlastsLongTokens(t *testing.T) {
 	const dayMillis = 24 * 3600 * 1000
 	token := protocol.TokenPeriod{IssueMillis: dayMillis, ExpiryMillis: 366 * dayMillis}

@@ -56,7 +56,9 @@ type Writer struct {
 	// removals is committed, immutable and in identity order. removalCount counts those that this Writer has committed.
 	removals, stagedRemovals []Removal
 	removalCount             int
-	// recentRemovals holds the last of those, in the order of their commits.
+	// stagedRemovalVersions holds, for each of stagedRemovals, the version of Staged at its staging.
+	stagedRemovalVersions []uint64
+	// recentRemovals holds the last committed ones, in the order of their commits.
 	recentRemovals []Removal
 	attempts       attemptKeys
 	// archivedJoins is empty until hasArchivedJoins.

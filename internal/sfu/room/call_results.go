@@ -9,7 +9,7 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-// Stored results precede the roster's changes in a transaction, so a room limits them. All senders of one class share
+// Stored results delay the roster's later changes, so a room limits them. All senders of one class share
 // a limit: their number adds no writes, and they cannot use up another class's.
 type senderClass int
 
