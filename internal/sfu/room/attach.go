@@ -75,11 +75,12 @@ func (r *Room) bindAfterCommit(a *attachment, id protocol.MemberID) {
 			// It may have replaced a member, which a refusal could not undo.
 			member.needsNewToken = false
 		}
-		if member == nil {
+		switch {
+		case member == nil:
 			a.Refuse(r.newLeftError(&roster.Record{Member: protocol.Member{ID: id}, RequestID: a.Request.Member.RequestID}))
-		} else if a.hasStagedJoin && !a.IsClosed() && a.member == nil && !member.needsNewToken {
+		case a.hasStagedJoin && !a.IsClosed() && a.member == nil && !member.needsNewToken:
 			member.confirmAttachment(a)
-		} else {
+		default:
 			r.handleAttach(a)
 		}
 	})
