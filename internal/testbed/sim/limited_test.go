@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/testbed/checker"
 	"github.com/curvato/steadycall/internal/testbed/report"
 	"github.com/curvato/steadycall/internal/testbed/sim/cpu"
 )
@@ -60,4 +61,23 @@ func TestUrgentInputOvertakesTheBacklogOfALimitedNode(t *testing.T) {
 	s.scheduler.RunFor(2 * time.Second)
 	checkRange(t, "start of the last ordinary input", ordinaryTime, 990*time.Millisecond, 1100*time.Millisecond)
 	checkRange(t, "start of the urgent input", urgentTime, 10*time.Millisecond, 30*time.Millisecond)
+}
+
+// The CPU model of package controltest assumes this of the real workers.
+func TestMediaContinuesWhileTheControlLoopIsBehind(t *testing.T) {
+	t.Parallel()
+	const lagTime = 5 * time.Second
+	verdict := runModifiedScenario(t, `{duration: 7s, cluster: {sfu_nodes: 1, node_cores: 2}, links: {good: `+goodLink+`},
+rooms: [{size: 2, cameras: 0, speaker_turn: 20s, links: good, join: {over: 1s}}]}`, func(s *simulation) {
+		s.scheduler.NewTimer(func() {
+			s.nodes[0].instance.limited.postInput(controlInput{messageCost{handling: time.Second}, func() {}})
+		}).SetAt(startTime.Add(lagTime))
+	})
+	for _, listener := range verdict.Subjects {
+		speaker := verdict.Subjects[1-listener.Index]
+		speech := speaker.Record.Spoken.Clip(checker.Span{Start: lagTime, End: lagTime + time.Second})
+		if lost := speech.Subtract(listener.Record.FindVoice(speaker.Index).OnTime); len(lost) > 0 {
+			t.Errorf("%s lost the speech in %v, expected none", listener.Identity, lost)
+		}
+	}
 }

@@ -61,16 +61,21 @@ func (c *Cluster) EnableCPUModel(coreCount float64) {
 	})
 }
 
-// continueMedia keeps the running sessions' media flowing while the control loop, which runs Workers, is behind.
+// continueMedia forwards the media of running and promoted sessions while the control loop, which runs Workers, is behind.
+// A real node's workers are threads of their own.
 func (p *Process) continueMedia() {
 	w := p.Workers
-	if p.instance == nil || p.isPaused || w.IsHung || p.IsMediaBlocked || p.IsEgressBlocked ||
-		p.cluster.Loop.Now().Add(p.instance.startOffset).Sub(w.progressTime) <= mediaRoundTrip {
+	if p.instance == nil || p.isPaused || w.IsHung || p.IsMediaBlocked || p.IsEgressBlocked {
+		return
+	}
+	now := p.cluster.Loop.Now().Add(p.instance.startOffset)
+	if now.Sub(w.progressTime) <= mediaRoundTrip {
 		return
 	}
 	for _, room := range w.rooms {
+		isPromoted := room.promotionTime >= w.progressTime && room.promotionTime <= now
 		for session := range room.sessions.IterateValues() {
-			if !room.isStandby && session.mediaTime == w.progressTime && session.isForwarding {
+			if !room.isStandby && session.mediaTime == w.progressTime && (session.isForwarding || isPromoted) {
 				session.client.receiveMedia(p, room.key.Epoch)
 			}
 		}

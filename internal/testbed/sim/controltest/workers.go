@@ -61,6 +61,8 @@ type workerRoom struct {
 	isStandby, isChecking bool
 	sessions              sorted.Map[protocol.MemberID, *workerSession]
 	relay                 relayModel
+	// promotionTime is when the cost of the room's promotion has been paid, or 0.
+	promotionTime eventloop.Time
 }
 
 // hasClient reports whether r is a section of the room of client.
@@ -171,6 +173,7 @@ func (w *Workers) Send(workerIndex int, command mediaplane.Command) {
 		room := w.getRoom(workerIndex, command.Room)
 		room.isStandby = false
 		w.instance.chargeCPUTime(time.Duration(room.sessions.GetCount()) * promotionCost)
+		room.promotionTime = w.instance.loop.Now().Add(w.instance.getDuration(w.instance.sliceCost))
 	case mediaplane.CloseRoom:
 		room := w.getRoom(workerIndex, command.Room)
 		w.rooms = slices.DeleteFunc(w.rooms, func(other *workerRoom) bool { return other == room })
