@@ -28,6 +28,8 @@ type Run struct {
 	DestroyedMessages map[int][]MessageLoss
 	// ExcusesDestroyedRooms makes the verdict allow for those three, which only the simulator knows.
 	ExcusesDestroyedRooms bool
+	// HasNeededOperator means that the simulated operator retired a node or opened a generation during the run.
+	HasNeededOperator bool
 }
 
 // Fault is one server fault as it happened.

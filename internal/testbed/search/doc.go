@@ -9,15 +9,15 @@
 //   - --limited-cpu: gives each node 0.05 to 0.5 cores, so that joins and takeovers put its loops behind. Half of the
 //     schedules also throttle several nodes.
 //   - --regions: spreads the cluster and the members over three regions. Two thirds of the schedules also fail a whole
-//     region. Each runs 20 s longer, for the rooms to return.
+//     region.
 //   - --audience: adds one to three audience members to each room, with promotions, demotions and removals.
 //   - --spread: divides every room into sections of one or two members, so that it spans nodes.
 //   - --requests: adds data messages, resumes, mutes, blocks, removals and ends to the seed's schedule, and up to two
 //     partitions that can cut clients off with their node. With --extended, one schedule in four instead loses the store and
 //     several nodes while an earlier holder is away.
 //
-// A schedule fails on a violation or a panic. It also fails if, 12 s after the last possible recovery, or 32 s with
-// --regions:
+// A schedule fails on a violation, a panic, or a wait that only the simulated operator has ended. It also fails if, 12 s
+// after the last possible recovery:
 //
 //   - a room lacks exactly one owner and two standbys (one on two nodes), its committed roster is wrong, or a standby does
 //     not reach every member;

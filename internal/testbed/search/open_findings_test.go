@@ -47,6 +47,19 @@ func TestOpenFindingsConverge(t *testing.T) {
 	checkOpenFindings(t, "testdata/open-convergence")
 }
 
+const operatorScenarioPath = "testdata/released-room-dies-after-wipe.yaml"
+
+func TestClusterRecoversWithoutAnOperator(t *testing.T) {
+	expectedfailure.Mark(t, "after the loss of every disk and node, no process knows whether an absent node has a room's only copy")
+	text, err := os.ReadFile(operatorScenarioPath)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if failure, err := CheckScenario(t.Context(), string(text)); err != nil || failure != nil {
+		t.Errorf("failure %+v, error %v", failure, err)
+	}
+}
+
 const openFindingSeedCount = 60
 
 var seedPattern = regexp.MustCompile(`(?m)^seed: \d+`)

@@ -17,9 +17,9 @@ import (
 	"github.com/curvato/steadycall/internal/testbed/sim"
 )
 
-// Failure is a broken promise, a cluster that did not converge, or a panic.
+// Failure is a broken promise, a cluster that did not converge by itself, or a panic.
 type Failure struct {
-	// Kind is the promise's name, "convergence" or "panic".
+	// Kind is the promise's name, "convergence", "operator" or "panic".
 	Kind   string
 	Detail string
 }
@@ -101,6 +101,9 @@ func listFailures(ctx context.Context, text string) (failures []Failure, err err
 	}
 	if divergence = errors.Join(divergence, errors.Join(verdict.Unfinished...)); divergence != nil {
 		failures = append(failures, Failure{"convergence", divergence.Error()})
+	}
+	if run.HasNeededOperator {
+		failures = append(failures, Failure{"operator", "joins waited until an operator retired a node or opened the generation"})
 	}
 	return failures, nil
 }

@@ -37,13 +37,20 @@ func (s *simulation) startOperator(injector *harness.FaultInjector) {
 				for _, missing := range status.MissingNodes {
 					if hasEnded(s.processesByName[missing.Address]) {
 						selector := gateway.NodeSelector{Node: missing.Address}
+						s.recordOperatorAction()
 						core.RetireNodes(selector, func([]gateway.NodeIdentity, *protocol.Error) {})
 					}
 				}
 				if status.NeedsOperator && !slices.ContainsFunc(s.nodes, isHidden) {
+					s.recordOperatorAction()
 					core.OpenGeneration(func(gateway.GenerationStatus, *protocol.Error) {})
 				}
 			})
 		})
 	})
+}
+
+// recordOperatorAction ignores the actions after the run, which only the final read needs.
+func (s *simulation) recordOperatorAction() {
+	s.hasNeededOperator = s.hasNeededOperator || s.getElapsed() < s.plan.Duration
 }

@@ -67,6 +67,8 @@ type simulation struct {
 	// scheduler orders every event of the control plane.
 	scheduler *eventloop.Loop
 	random    *rand.Rand
+	// hasNeededOperator is that of checker.Run.
+	hasNeededOperator bool
 
 	store           *storeCluster
 	nodes, gateways []*process
@@ -132,7 +134,7 @@ func (s *simulation) runPlan(ctx context.Context) (*checker.Run, error) {
 	run := &checker.Run{Plan: s.plan, Records: make([]*checker.Record, len(s.clients))}
 	run.Faults, _ = injector.GetFaults()
 	run.APICalls, run.DestroyedRooms, run.StoreLosses = slices.Clone(requests.GetCalls()), copies.destroyedRooms, copies.storeLosses
-	run.DestroyedMessages = copies.destroyedMessages
+	run.DestroyedMessages, run.HasNeededOperator = copies.destroyedMessages, s.hasNeededOperator
 	pool.runTasks(len(s.partitions), func(index int) {
 		for _, client := range s.partitions[index].clients {
 			client.runUntil(s.scheduler.Now())
