@@ -182,6 +182,7 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [A shorter manual](manual.md)
 - [Promises that it had dropped](dropped-promises.md)
 - [Undoing the easings](undone-easings.md)
+- [Tests for the open bugs that had none](tests-of-open-bugs.md)
 - [Baseline](baseline.md)
 - [The black-box check of the new control plane](black-box-check.md)
 - [The final check from outside](final-check.md)
@@ -225,3 +226,4 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [Tests replaced with the cache for idle screens](replaced-tests-screens.md)
 - [Tests replaced after repeated runs on busy cores](replaced-tests-timing.md)
 - [Tests replaced with snapshots in parts](replaced-tests-snapshot-parts.md)
+- [Changed models and tests of the last easings](replaced-tests-easings.md)

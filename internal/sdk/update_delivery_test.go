@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -56,7 +57,17 @@ func TestRepeatedUpdateDoesNotRestartTheProbes(t *testing.T) {
 }
 
 func TestUnmuteOnASlowLinkBypassesAHungGatewayWithinOneSecond(t *testing.T) {
-	const attachDuration = 600 * time.Millisecond
+	checkUnmuteBypassesHungGateway(t, 600*time.Millisecond)
+}
+
+func TestUnmuteOnAVerySlowLinkBypassesAHungGatewayWithinOneSecond(t *testing.T) {
+	expectedfailure.Mark(t, "the client waits for half of a connection's duration before it dials, and then for the new connection")
+	checkUnmuteBypassesHungGateway(t, 750*time.Millisecond)
+}
+
+// checkUnmuteBypassesHungGateway expects a dial early enough that a connection of attachDuration ends 1 s after the unmute.
+func checkUnmuteBypassesHungGateway(t *testing.T, attachDuration time.Duration) {
+	t.Helper()
 	f := newFixture(t)
 	f.client.publishing, f.client.config.Publishing = protocol.Publishing{}, protocol.Publishing{}
 	f.loop.RunFor(attachDuration)

@@ -366,15 +366,25 @@ test('a paused tile that plays in a slot that is not listed does not count', asy
   await listener.assertRejoin('recovery-timeout', 2950);
 });
 
-test('media that is older than the failure does not postpone the request', async (context) => {
-  const listener = await Listener.start(context);
+/** @param {Listener} listener */
+async function assertRejoinDespiteOldMedia(listener) {
   const faultTime = listener.now;
   for (let ageMs = 100; ageMs <= 900; ageMs += 100) {
     listener.node.ageMs = ageMs;
     await listener.runFor(100);
   }
   await listener.assertRejoin('media-silence', 950, faultTime);
+}
+
+test('media that is older than the failure does not postpone the request', async (context) => {
+  await assertRejoinDespiteOldMedia(await Listener.start(context));
 });
+
+test(
+  'in a page that cannot read beacons, old media does not postpone the request',
+  { todo: 'only the beacon gives the age of the media' },
+  async (context) => assertRejoinDespiteOldMedia(await Listener.start(context, { hasTransform: false })),
+);
 
 test('statistics that take 1.5 s cause no rejoin, and do not delay one', async (context) => {
   const listener = await Listener.start(context);

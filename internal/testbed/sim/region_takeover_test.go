@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/curvato/steadycall/internal/testbed/checker"
+	"github.com/curvato/steadycall/internal/testbed/report"
 )
 
 // regionalCallsScenario has only rooms within the region eu. It takes the links and the faults.
@@ -38,6 +39,19 @@ faults: [{at: 8s, action: isolate, target: "region:us", recover_after: 4s}]}`)
 		t.Fatalf("both members are in region %d, expected one in each", verdict.Subjects[0].Region)
 	}
 	checkRange(t, "longest audio gap, ms", *result.Failover.AudioGapMaxMillis, 1, 900)
+}
+
+// This has the faults and limits of test/browser/experiments/regions.test.js.
+func TestCallBetweenTwoRegionsKeepsItsSessionsThroughTheLossOfEachInTurn(t *testing.T) {
+	t.Parallel()
+	run := runScenario(t, `{duration: 29s, links: {good: `+goodLink+`}, `+regionalCluster+`,
+rooms: [{size: 3, max_tile_height: 180, spanning: 100%, regions: {us: 1, eu: 1}, links: good, join: {over: 1s}}],
+faults: [{at: 6s, action: pause, target: "region:us", recover_after: 5s}, {at: 24s, action: pause, target: "region:eu"}]}`, Options{})
+	checkFailoverPromise(t, run)
+	checkSharpGap(t, run)
+	failover := report.Build(run, report.Driver{Name: "sim"}).Failover
+	checkRange(t, "longest audio gap, ms", *failover.AudioGapMaxMillis, 1, 1500)
+	checkRange(t, "new sessions", float64(failover.NewSessions), 0, 0)
 }
 
 func TestBriefPauseOfARegionsOnlyNodeMovesNoRoom(t *testing.T) {

@@ -45,6 +45,9 @@ var audienceAlterations = []alteration{
 	{"a file starts 3 s early", checker.RecordingNotice, func(all events) {
 		all[slices.IndexFunc(all, isRecordedFrame)].Time -= 3 * time.Second
 	}},
+	{"a recording fails although its room survives", checker.RecordingContent, func(all events) {
+		findLast(all, func(event *record.Event) bool { return event.Recording != nil }).Recording.Status = "failed"
+	}},
 	{"the files are silent", checker.RecordingContent, func(all events) {
 		for _, event := range listMatches(all, isRecordedFrame) {
 			event.Audio = nil

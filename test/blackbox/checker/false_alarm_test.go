@@ -63,3 +63,18 @@ func TestDeliveryToAStaleAttemptIsNeitherARepetitionNorADelivery(t *testing.T) {
 		}
 	}
 }
+
+func TestWebhookMayContradictOnlyAChangeBeforeALossOfEverything(t *testing.T) {
+	for _, loss := range []record.Loss{record.LossOfStore, record.LossOfEverything} {
+		all := newAbsenceRecord(true)[:4]
+		all[1].Received.Joined.Members = nil
+		all[2].Connection, all[2].IsAbandoned = 1, false
+		all[2].Received = &record.ServerMessage{Roster: &record.Roster{Changes: []record.Change{{Version: 2, Kind: "join", Member: record.Member{ID: 2}}}}}
+		all[3].Fault.Loss = loss
+		body := record.WebhookBody{Kind: "member-joined", RosterVersion: 2, Member: record.Member{ID: 3}}
+		all = append(all, &record.Event{Room: "room", Time: time.Minute, Webhook: &record.Webhook{ID: "1", IsAuthentic: true, Body: body}})
+		if report := checker.CheckRecord(all); report.HasViolation(checker.WebhookIntegrity) != (loss == record.LossOfStore) {
+			t.Errorf("loss is %q, expected a violation of %s only for %q:\n%v", loss, checker.WebhookIntegrity, record.LossOfStore, report)
+		}
+	}
+}
