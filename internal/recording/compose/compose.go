@@ -108,7 +108,8 @@ func newCommand(ctx context.Context, arguments ...string) *exec.Cmd {
 // runEncoder runs ffmpeg, whose pipes from number 3 on get the output of writeInputs.
 func runEncoder(ctx context.Context, arguments []string, progress io.Writer, writeInputs ...func(context.Context, io.Writer) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	encoder := newCommand(ctx, arguments...)
+	// Without -xerror, ffmpeg 5 exits with status 0 after it has failed to write the end of its output.
+	encoder := newCommand(ctx, append([]string{"-xerror"}, arguments...)...)
 	encoder.Stderr = progress
 	var pipes []*os.File
 	closeFiles := func(files []*os.File) {

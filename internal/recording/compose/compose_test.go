@@ -151,3 +151,18 @@ func FuzzManifest(f *testing.F) {
 		}
 	})
 }
+
+func TestFailureToWriteTheEndOfTheOutputIsAnError(t *testing.T) {
+	directory := newRecording(t, 2010, &recording.Track{Source: recording.SourceMicrophone, File: "tone.webm", DurationMillis: 1000})
+	// The output fits ffmpeg's buffer, so only its last write exceeds this limit on a file's size.
+	ffmpegPath, _ := exec.LookPath("ffmpeg")
+	script := fmt.Sprintf("#!/bin/sh\ntrap '' XFSZ\nulimit -f 2\nexec %q \"$@\"\n", ffmpegPath)
+	if err := os.WriteFile(filepath.Join(directory, "ffmpeg"), []byte(script), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	t.Setenv("PATH", directory)
+	outputPath, err := composeRecording(t, directory)
+	if entries, _ := os.ReadDir(filepath.Dir(outputPath)); !strings.Contains(fmt.Sprint(err), "exit status") || len(entries) > 0 {
+		t.Errorf("the error is %v and the output is %v, expected ffmpeg's failure and no file", err, entries)
+	}
+}
