@@ -74,12 +74,6 @@ func (c Config) pollGateways(ctx context.Context, interval time.Duration) <-chan
 	return results
 }
 
-// isCredentialError reports whether no repetition of a request can succeed.
-func isCredentialError(err error) bool {
-	refusal, _ := errors.AsType[*protocol.Error](err)
-	return refusal != nil && (refusal.Code == protocol.ErrorInvalidToken || refusal.Code == protocol.ErrorTokenExpired)
-}
-
 // recordingPart is the outcome of one join, which writes one directory.
 type recordingPart struct {
 	// version is protocol.RoomState.RecordingVersion.
@@ -91,7 +85,7 @@ type recordingPart struct {
 // recordRequest writes one directory. It returns nil if it has not joined.
 func (c Config) recordRequest(ctx context.Context, request protocol.RecordingRequest) (*recordingPart, error) {
 	r, err := startRecorder(ctx, c, request)
-	if refusal, _ := errors.AsType[*protocol.Error](err); refusal != nil && refusal.Code == protocol.ErrorForbidden {
+	if getErrorCode(err) == protocol.ErrorForbidden {
 		// Another recorder was faster, or the start has ended.
 		return nil, nil
 	}
@@ -124,7 +118,7 @@ func (c Config) check() error {
 	return nil
 }
 
-// Serve records each room in which a recording is started, until ctx ends or the admin token is refused.
+// Serve records each room in which a recording is started, until ctx ends or every gateway refuses the admin token for good.
 // It returns once every recording has ended.
 func Serve(ctx context.Context, config Config) error {
 	if err := config.check(); err != nil {
@@ -136,7 +130,7 @@ func Serve(ctx context.Context, config Config) error {
 	pollContext, stopPolling := context.WithCancel(ctx)
 	defer stopPolling()
 	results, endings := config.pollGateways(pollContext, pollInterval), make(chan recordingEnd, config.MaxRoomCount)
-	activeRooms, retryTimes, failingURLs, isFull := map[string]bool{}, map[string]time.Time{}, map[string]bool{}, false
+	activeRooms, retryTimes, gateways, isFull := map[string]bool{}, map[string]time.Time{}, config.newGatewayErrors(), false
 	for {
 		var result pollResult
 		select {
@@ -148,14 +142,13 @@ func Serve(ctx context.Context, config Config) error {
 			continue
 		case result = <-results:
 		}
-		if isCredentialError(result.err) {
-			config.Logger.Error("no further recording can start", "error", result.err)
-			return result.err
+		if ctx.Err() != nil {
+			return nil
 		}
-		if result.err != nil && !failingURLs[result.url] && ctx.Err() == nil {
-			config.Logger.Error("a gateway does not answer", "url", result.url, "error", result.err)
+		if err := gateways.addResult(result); err != nil {
+			config.Logger.Error("no further recording can start", "error", err)
+			return err
 		}
-		failingURLs[result.url] = result.err != nil
 		maps.DeleteFunc(retryTimes, func(_ string, retryTime time.Time) bool { return time.Now().After(retryTime) })
 		for _, request := range result.requests {
 			switch _, isDelayed := retryTimes[request.Room]; {

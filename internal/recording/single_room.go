@@ -95,7 +95,7 @@ func (c Config) recordFirstPart(ctx context.Context, room string) (*recordingPar
 }
 
 // waitForRequest returns once the recording with version needs a recorder, from retryTime on. It returns nil if that
-// recording or ctx has ended, or with an error if the admin token is refused.
+// recording or ctx has ended, or with an error if the admin token has expired.
 func (c Config) waitForRequest(ctx context.Context, room string, version uint64, retryTime time.Time) (*protocol.RecordingRequest, error) {
 	if ctx.Err() != nil {
 		return nil, nil
@@ -104,6 +104,8 @@ func (c Config) waitForRequest(ctx context.Context, room string, version uint64,
 	pollContext, stopPolling := context.WithCancel(ctx)
 	defer stopPolling()
 	var readTime, emptyTime time.Time
+	gateways := c.newGatewayErrors()
+	gateways.wasAccepted = true
 	for results := c.pollGateways(pollContext, pollInterval); ; {
 		var result pollResult
 		select {
@@ -111,8 +113,8 @@ func (c Config) waitForRequest(ctx context.Context, room string, version uint64,
 			return nil, nil
 		case result = <-results:
 		}
-		if isCredentialError(result.err) {
-			return nil, result.err
+		if err := gateways.addResult(result); err != nil {
+			return nil, err
 		}
 		request := findRequest(result.requests, room)
 		if result.err != nil || time.Now().Before(retryTime) || request == nil && time.Since(readTime) < stateReadInterval {
@@ -123,9 +125,8 @@ func (c Config) waitForRequest(ctx context.Context, room string, version uint64,
 		err := c.callAPI(readContext, result.url, &roster, "members", room)
 		cancel()
 		readTime = time.Now()
-		refusal, _ := errors.AsType[*protocol.Error](err)
 		switch actualVersion := roster.RoomState.RecordingVersion; {
-		case err != nil && (refusal == nil || refusal.Code != protocol.ErrorNotFound):
+		case err != nil && getErrorCode(err) != protocol.ErrorNotFound:
 			// The recording's state is unknown.
 		case actualVersion == 0 || actualVersion != cmp.Or(version, actualVersion):
 			return nil, nil
@@ -163,7 +164,7 @@ func (c Config) stopRecording(ctx context.Context, room string) (err error) {
 		stopContext, cancel := context.WithTimeout(ctx, pollTimeout)
 		err = c.callAPI(stopContext, url, &wire.Enforcement{}, string(protocol.ActionStopRecording), room)
 		cancel()
-		if refusal, _ := errors.AsType[*protocol.Error](err); err == nil || refusal != nil && refusal.Code == protocol.ErrorNotFound {
+		if err == nil || getErrorCode(err) == protocol.ErrorNotFound {
 			return nil
 		}
 	}
