@@ -41,6 +41,8 @@ func (t *track) addProof(proven period, reported activity.Period) {
 	}
 	if t.Source.IsVideo() {
 		proven.start = t.findIdleStart(proven, reported.FollowsFrame)
+	} else {
+		t.edges.addSilence(proven, reported)
 	}
 	// The next picture can be dated a little before the end of the period.
 	if !t.Source.IsVideo() || proven.end-proven.start > proofTolerance/2 {

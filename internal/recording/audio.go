@@ -183,6 +183,9 @@ func (t *track) writeAudio(packet audioPacket) error {
 			return err
 		}
 	}
+	if packet.isNumberedAfter(previous) && packet.Sequence != previous.Sequence+1 {
+		t.edges.skips.addPeriod(previousEnd, t.endTime)
+	}
 	// A correction of the clock leaves a silence in which nothing is missing.
 	if !packet.continues(previous) || pause > maxProofDelay {
 		previousEnd = t.endTime

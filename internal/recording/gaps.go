@@ -20,8 +20,9 @@ const (
 
 // coverage is what is known of each moment of one source.
 type coverage struct {
-	// written is in the file. quiet has been proven silent or idle, except for lost.
+	// written is in the file. quiet has been proven silent or idle, except for lost and the losses of edges.
 	written, quiet, lost periodSet
+	edges                silenceEdges
 	// reasons names the gaps from each of its ascending times on. The first time is the source's start.
 	reasons []reasonChange
 }
@@ -72,7 +73,7 @@ func findNextAbsence(parts []reasonChange) *reasonChange {
 // which media was expected.
 func (c *coverage) listGaps(now time.Duration, isVideo bool, getReason func(period) GapReason) (_ []Gap, edges []Period) {
 	gaps, startTime := []Gap{}, c.reasons[0].time
-	for _, unproven := range (periodSet{{startTime, now}}).subtract(c.written).subtract(c.quiet.subtract(c.lost)) {
+	for _, unproven := range (periodSet{{startTime, now}}).subtract(c.written).subtract(c.quiet.subtract(c.lost).subtract(c.edges.listLosses())) {
 		parts := append(c.splitByReason(unproven), reasonChange{time: unproven.end})
 		// onTime is when the source has come on within the period, or is -1.
 		onTime := time.Duration(-1)
@@ -144,9 +145,7 @@ func (c *roomCoverage) addReport(reportTime time.Duration) {
 
 // overlaps reports whether a period with reason is near unproven.
 func (c *roomCoverage) overlaps(reason GapReason, unproven period) bool {
-	periods := *c.periods[reason]
-	index := periods.findFirst(unproven.start)
-	return index < len(periods) && periods[index].start <= unproven.end
+	return c.periods[reason].overlaps(unproven)
 }
 
 // listGaps returns those until now, ordered by their starts.

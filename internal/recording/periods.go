@@ -17,6 +17,12 @@ func (s periodSet) findFirst(instant time.Duration) int {
 	return sort.Search(len(s), func(index int) bool { return s[index].end >= instant })
 }
 
+// overlaps reports whether a period of s intersects or touches other.
+func (s periodSet) overlaps(other period) bool {
+	index := s.findFirst(other.start)
+	return index < len(s) && s[index].start <= other.end
+}
+
 func (s *periodSet) addPeriod(start, end time.Duration) {
 	if end <= start {
 		return

@@ -130,6 +130,7 @@ func (s *session) handleAudio(now time.Duration, frame *client.ReceivedAudio) {
 		s.lastAudioTimes[t] = now
 	}
 	t.audio.arrivalTime = now
+	t.edges.addPacket(frame.Data)
 	t.queueAudio(audioPacket{frame, captureTime, now}, m.noticeTime)
 }
 

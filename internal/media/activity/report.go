@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"iter"
 	"time"
 
@@ -26,7 +27,7 @@ const (
 	// maxPeriodCount bounds the periods of one Report.
 	maxPeriodCount = 24
 	// A Report without periods and each Period take at most reportSize and periodSize bytes, and a chunk maxChunkSize.
-	reportSize, periodSize, maxChunkSize = 20, 15, 1100
+	reportSize, periodSize, maxChunkSize = 20, 25, 1100
 	packetName                           = "SCAR"
 )
 
@@ -49,7 +50,12 @@ type Period struct {
 	IsLost bool
 	// FollowsFrame means that the period starts with a frame.
 	FollowsFrame bool
+	// PreviousChecksum and NextChecksum identify the audio frames that bound the period, or are 0.
+	PreviousChecksum, NextChecksum uint32
 }
+
+// ComputeChecksum identifies an audio frame, whose number and timestamp change on its way to a recorder.
+func ComputeChecksum(data []byte) uint32 { return crc32.ChecksumIEEE(data) }
 
 // Report describes one source that is on.
 type Report struct {
@@ -71,6 +77,8 @@ func CodeReports(c *coding.Coder, reports *[]Report) {
 			c.CodeFlags(&period.IsLost, &period.FollowsFrame)
 			c.CodeTime(&period.Start)
 			c.CodeTime(&period.End)
+			coding.CodeInteger(c, &period.PreviousChecksum)
+			coding.CodeInteger(c, &period.NextChecksum)
 		})
 	})
 }

@@ -79,6 +79,8 @@ type Frame struct {
 	IsQuiet bool
 	// IsRegular means that the time since the previous frame needs no proof.
 	IsRegular bool
+	// Checksum is 0 for a picture.
+	Checksum uint32
 }
 
 // AddFrame takes the next frame.
@@ -101,10 +103,10 @@ func (t *Tracker) AddFrame(frame Frame) {
 		t.open.End = frame.End
 		return
 	}
-	if !frame.IsRegular {
+	if t.open.NextChecksum = frame.Checksum; !frame.IsRegular {
 		t.AddPeriod(t.open)
 	}
-	t.open = Period{Start: frame.End, End: frame.End, FollowsFrame: true}
+	t.open = Period{Start: frame.End, End: frame.End, FollowsFrame: true, PreviousChecksum: frame.Checksum}
 }
 
 // ListPeriods returns the periods of a Report at now.

@@ -243,3 +243,20 @@ func TestQuietSoundInLongPacketsIsRelayed(t *testing.T) {
 		t.Errorf("expected at least 17 of 20 packets in the other partition, actual %d", count)
 	}
 }
+
+func TestProofOfAPauseNamesTheFramesAtItsEdges(t *testing.T) {
+	call, isSpeaking := newSectionCall(t, "eu", "us"), true
+	call.proveOwnership()
+	call.selectSection(1).addPausingSpeaker(&isSpeaking)
+	recorder := call.selectSection(0).addClient(clientConfig{capabilities: datedRecorderCapabilities, up: goodLink, down: goodLink})
+	recorder.acceptsAnyMedia = true
+	for range 3 {
+		call.loop.RunFor(time.Second)
+		isSpeaking = !isSpeaking
+	}
+	expected := activity.ComputeChecksum(append([]byte{0x78}, make([]byte, 79)...))
+	periods := recorder.activities[len(recorder.activities)-1].Periods
+	if len(periods) != 1 || periods[0].PreviousChecksum != expected || periods[0].NextChecksum != expected {
+		t.Errorf("expected one period with both checksums %d, actual %+v", expected, periods)
+	}
+}

@@ -150,7 +150,10 @@ func (s *sourceActivity) addAudioFrames(now eventloop.Time, m *Microphone) (isSe
 		if s.missingTime = cmp.Or(s.missingTime, now); followsLoss && now.Sub(s.missingTime) < audioRepairTimeout && highest-sequence < AudioHistorySize/2 {
 			return false
 		}
-		s.AddFrame(activity.Frame{Start: f.CaptureTime, End: f.CaptureTime.Add(opus.GetDuration(f.Data)), FollowsLoss: followsLoss, IsQuiet: f.isQuiet})
+		s.AddFrame(activity.Frame{
+			Start: f.CaptureTime, End: f.CaptureTime.Add(opus.GetDuration(f.Data)), FollowsLoss: followsLoss, IsQuiet: f.isQuiet,
+			Checksum: activity.ComputeChecksum(f.Data),
+		})
 		s.sequence, s.missingTime = sequence, 0
 		s.sampleDelay(now.Sub(f.CaptureTime))
 	}
