@@ -51,6 +51,7 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [Verifying a restart of the whole store](store-restarts.md)
 - [An orderly stop of the store excludes a rollback](orderly-stops.md)
 - [A copied data directory proves nothing](copied-directories.md)
+- [Claims before resumes](claims-before-resumes.md)
 - [The store beside an absent member](absent-store-members.md)
 - [Recovering the store by lineage](store-lineage.md) \*
 

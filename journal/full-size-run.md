@@ -54,7 +54,7 @@ These come from `controltest` with 24 nodes, 4,440 members and 720 rooms, in whi
 | Observation | Cause |
 |---|---|
 | The first claim took 3.4 s | The store's leader was in the lost region. Counted from the timers: 1.1 to 2.2 s until a member campaigns, 0.6 s for the votes and its first commit, and then a probe, a read and a write of 0.2 to 0.4 s each. |
-| The median claim took 4.4 s more, with the store 87% idle | That mean includes the members that were cut off. The two in America had 0.7 of 4 cores idle. In the model, the first second after the store's return has 240 claims, 2,014 other writes and 1,945 reads. The other writes are probably the resumes of the lost gateways' clients and the new standbys. A claim passes only its own node's writes, and not those in Raft's log. **Open.** |
+| The median claim took 4.4 s more, with the store 87% idle | That mean includes the members that were cut off. The two in America had 0.7 of 4 cores idle. In the model, the first second after the store's return has 240 claims, 2,014 other writes and 1,945 reads. The other writes are probably the resumes of the lost gateways' clients and the new standbys. A claim passes only its own node's writes, and not those in Raft's log. Resumes now [wait for the claims](claims-before-resumes.md). |
 | 42 rooms were recovered without their standby | [Fixed](bugs/query-over-a-new-connection.md) since. |
 | Standbys were dropped 27,000 times | The model drops 656 for 720 rooms, all within 2 s, and none later: every room that had a standby in the lost region must. That would be about 11,000 in the run. The 4,426 moves, at two or three each, and Europe's return can explain the rest. |
 | America took 313 participants a node, and India 224 | The model gives 370 and 185. Below 30% utilization a node reports its limit as its capacity, which was 900, and far standbys overflow to the next region only at 60% of that. The kernel's tunnels and stolen time, which took most of the CPU, are invisible to the node. **Open.** |

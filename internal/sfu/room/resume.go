@@ -271,6 +271,8 @@ func (r *Room) continueResumes() {
 		}
 	}
 	r.service.resumeQueue.enqueue(r)
+	// This may have been the node's last pending claim.
+	r.loop.RunAfter(0, r.service.resumeQueue.startCommits)
 }
 
 // mayHaveEarlierToken reports whether a token below attempt may be valid. None precedes that of the join.

@@ -1,6 +1,7 @@
 package room
 
 import (
+	"slices"
 	"sync"
 	"time"
 )
@@ -18,6 +19,25 @@ const (
 type resumeQueue struct {
 	rooms       []*Room
 	commitCount int
+	// claiming holds the inherited rooms whose claims may be pending. Meanwhile claimPeriodLimit replaces maxResumeCommits,
+	// since a claim cannot pass the writes in the store's log. It starts at 1, and rises with each turn
+	// that ends while the store works, so that a claim which never commits delays the resumes only briefly.
+	claiming         []*Room
+	claimPeriodLimit int
+}
+
+// addClaim must precede the claim of r.
+func (q *resumeQueue) addClaim(r *Room) {
+	if !q.hasPendingClaim() {
+		q.claimPeriodLimit = 1
+	}
+	q.claiming = append(q.claiming, r)
+}
+
+// hasPendingClaim ignores the rooms without members, for which no client waits.
+func (q *resumeQueue) hasPendingClaim() bool {
+	q.claiming = slices.DeleteFunc(q.claiming, func(r *Room) bool { return r.isClosed || r.writer != nil || r.members.GetCount() == 0 })
+	return len(q.claiming) > 0
 }
 
 // enqueue adds r, if it has uncommitted resumes and is not queued.
@@ -30,7 +50,11 @@ func (q *resumeQueue) enqueue(r *Room) {
 }
 
 func (q *resumeQueue) startCommits() {
-	for len(q.rooms) > 0 && q.commitCount < maxResumeCommits {
+	limit := maxResumeCommits
+	if q.hasPendingClaim() {
+		limit = min(limit, q.claimPeriodLimit)
+	}
+	for len(q.rooms) > 0 && q.commitCount < limit {
 		r := q.rooms[0]
 		q.rooms[0], q.rooms = nil, q.rooms[1:]
 		if r.resumes.isQueued = r.hasUncommittedResumes(); r.resumes.isQueued {
@@ -42,7 +66,9 @@ func (q *resumeQueue) startCommits() {
 func (q *resumeQueue) startCommit(r *Room) {
 	q.commitCount++
 	endTurn := sync.OnceFunc(func() {
-		q.commitCount--
+		if q.commitCount--; !r.service.config.IsStoreFailing() {
+			q.claimPeriodLimit++
+		}
 		q.startCommits()
 	})
 	timer := r.loop.RunAfter(resumeCommitTimeout, endTurn)

@@ -166,6 +166,7 @@ func (s *Service) NewRoom(name string, epoch profile.Epoch, logger *slog.Logger,
 // Inherit continues from a replica with rosterVersion and dataStatus. InheritMember adds its members.
 func (r *Room) Inherit(rosterVersion uint64, dataStatus wire.DataStatus) {
 	r.rosterVersion, r.data.inheritedStatus, r.takeoverTime = rosterVersion, dataStatus, r.loop.Now()
+	r.service.resumeQueue.addClaim(r)
 }
 
 // GetWriter returns nil until SetWriter.
