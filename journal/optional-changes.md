@@ -40,6 +40,7 @@ Standbys rank by epoch, and a new one had the highest. So each new near standby 
 
 Any rise of `LastEpoch` ends a reservation, so a restored header cannot issue one twice. The margins for lost epochs rose from 8 to 64, and from 256 to 1,024.
 The new near standby leaves a takeover to the far one until it has checked its paths. After seven replacements, the next restores the order the old way.
+That holds for a standby that fails, drains or reaches no client (`TestRoomOutlastsItsReservedEpochs` has the first). One that only shares the owner's zone or lacks capacity then stays, since its replacement would drop the far standby.
 
 I had kept the replacement of a far standby by one in a much nearer region. On 63 simulated nodes, a surge then still dropped 67 far standbys: they had overflowed to the next region, and the nearer one
 had capacity again by the next sample. That rule is deleted. A call whose region is lost may therefore first go to the more distant region, and then moves to its members.

@@ -27,3 +27,12 @@ The first message of a snapshot never waits, since it tells the second standby t
 
 A probe and its reply for each 16 KB. A snapshot of 250 sessions takes three round trips on an idle connection.
 Routine changes wait while a transfer is in progress. One transfer is not paged: the copy to a future standby when the store has failed and the room has no live one.
+
+## What has no window
+
+Both were measured in `controltest`, and have a marked test in `slow_link_test.go`.
+
+| Transfer | Measurement | Why it stays |
+|---|---|---|
+| That copy | With 2,000 members at 2 Mbps, a heartbeat waited 2.6 s, once. No room was taken over needlessly, and no call lost its media or session. | The receiver has no grant, so it would need a second way to join pages and to notice a lost one. That copy may be a room's only one. |
+| A node's messages to a gateway | With 1,000 joins in 1 s, the gateway counted the node as down for 0.05 s at 10 Mbps, 3.4 s at 2 Mbps and 18 s at 0.5 Mbps. Every join was admitted, and no call lost its media or session. | The delay is the link's time for the surge, and feeds no loop. A window would keep the node up, and delay its signalling as much. |

@@ -82,6 +82,18 @@ func TestNewNodeReplacesNoStandbyUntilItReachesClients(t *testing.T) {
 	}
 }
 
+func TestOneFailedProbeExcludesANodeOnlyBriefly(t *testing.T) {
+	t.Parallel()
+	c, clients, blocked := startClusterWithBlockedNewNode(t, 4)
+	checkStandbysAreKept(t, c, blocked, 12*time.Second)
+	blocked.IsMediaBlocked = false
+	c.Loop.RunFor(25 * time.Second)
+	if blocked.Node.GetStatus().Load.InheritedCount == 0 {
+		t.Error("the repaired node has InheritedCount 0, expected standby duty")
+	}
+	checkSessionCount(t, clients, 1)
+}
+
 // The signalling-only rooms sort first, so the rebalancing gives the new node no client with a media path to check.
 func TestNewNodeBecomesFirstStandbyOfSignallingOnlyRooms(t *testing.T) {
 	t.Parallel()

@@ -10,6 +10,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/media/bwe"
 	"github.com/curvato/steadycall/internal/sfu/detector"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 )
 
@@ -31,7 +32,8 @@ func checkHeartbeatDelay(t *testing.T, c *cluster, envelope *wire.Envelope) {
 }
 
 // startAudience returns once room has memberCount members without media.
-func startAudience(c *cluster, memberCount int) (clients []*client) {
+func startAudience(c *cluster, memberCount int) {
+	var clients []*client
 	for index := range memberCount {
 		member := c.NewClient(room)
 		member.Claims.Identity, member.Claims.Name = fmt.Sprintf("employee-%05d@example.com", index), fmt.Sprint("Employee number ", index)
@@ -39,7 +41,6 @@ func startAudience(c *cluster, memberCount int) (clients []*client) {
 		clients = append(clients, member.Start())
 	}
 	c.WaitUntil(20*time.Second, "every member has joined", func() bool { return len(listAdmitted(clients)) == memberCount })
-	return clients
 }
 
 func TestSnapshotOfALargeRoomDelaysNoHeartbeatOnASlowLink(t *testing.T) {
@@ -76,6 +77,33 @@ func TestSnapshotOfALargeRoomDelaysNoHeartbeatOnASlowLink(t *testing.T) {
 	if actual := c.ReadRoster(room); !slices.Equal(actual.Members, expected.Members) {
 		t.Errorf("the new standby has written back %d members, expected the same %d", len(actual.Members), len(expected.Members))
 	}
+}
+
+func TestCopyToAFutureStandbyDelaysNoHeartbeatOnASlowLink(t *testing.T) {
+	t.Parallel()
+	expectedfailure.Mark(t, "the copy to a node whose grant waits for the store is one message")
+	c := controltest.New(t, controltest.Options{NodeCount: 5, MaxParticipants: 5000})
+	startAudience(c, 500)
+	c.Loop.RunFor(time.Second)
+	c.NodeLinkRate, c.IsStoreDown = bwe.Mbps, true
+	for _, standby := range c.ListStandbys(room) {
+		standby.Kill()
+	}
+	c.ObserveEnvelope = func(_, _ *process, envelope *wire.Envelope) { checkHeartbeatDelay(t, c, envelope) }
+	c.Loop.RunFor(5 * time.Second)
+}
+
+func TestSurgeOnASlowLinkKeepsTheOwnerUpAtItsGateways(t *testing.T) {
+	t.Parallel()
+	expectedfailure.Mark(t, "a node's messages to a gateway have no window, so its heartbeat replies wait behind them")
+	c := controltest.New(t, controltest.Options{MaxParticipants: 5000})
+	c.GatewayLinkRate = 500 * bwe.Kbps
+	c.Loop.RunEvery(50*time.Millisecond, func() {
+		if count := c.Gateways[0].Gateway.GetStatus().NodeCount; count != len(c.Nodes) {
+			t.Fatalf("the gateway has NodeCount %d, expected %d", count, len(c.Nodes))
+		}
+	})
+	startAudience(c, 300)
 }
 
 func TestSnapshotsOfManyRoomsDelayNoHeartbeatOnSlowLinks(t *testing.T) {

@@ -74,6 +74,8 @@ type Peers struct {
 	windows sorted.Map[string, *sendWindow]
 	// cutOffExpiryTimes holds, by address, the peers that reach no client of this node.
 	cutOffExpiryTimes map[string]eventloop.Time
+	// probeBackoffs holds, by address, that of the watched peers whose latest probe has failed.
+	probeBackoffs map[string]time.Duration
 }
 
 // NewPeers returns Peers without candidates.
@@ -81,7 +83,7 @@ func NewPeers(config Config) *Peers {
 	return &Peers{
 		config: config, assignedCounts: [wire.MaxStandbys]map[string]int{{}, {}},
 		cutOffExpiryTimes: map[string]eventloop.Time{}, remoteRegions: map[string]string{},
-		proofs: map[string]successorProof{},
+		proofs: map[string]successorProof{}, probeBackoffs: map[string]time.Duration{},
 	}
 }
 

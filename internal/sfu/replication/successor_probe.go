@@ -18,6 +18,9 @@ const (
 	maxProofAge = time.Second
 	// proofLifetime is how long that, or a successful probe, permits appointments.
 	proofLifetime = 5 * time.Second
+	// minProbeBackoff follows a peer's first failed probe, which its two clients may have caused. It doubles with
+	// each further one, up to detector.UnreliablePeriod, since a probe costs them an ICE restart.
+	minProbeBackoff = 15 * time.Second
 )
 
 // successorProof is the state of one peer's verification.
@@ -66,15 +69,18 @@ func (s *Peers) IsProbing(address string) bool { return s.proofs[address].isProb
 func (s *Peers) HandleProbeSuccess(address string) {
 	s.proofs[address] = successorProof{expiryTime: s.config.Loop.Now().Add(proofLifetime)}
 	delete(s.cutOffExpiryTimes, address)
+	delete(s.probeBackoffs, address)
 }
 
-// expireProofs counts a peer whose probe has timed out as cut off.
+// expireProofs counts a peer whose probe has timed out as cut off, until its backoff ends.
 func (s *Peers) expireProofs() {
 	now := s.config.Loop.Now()
 	maps.DeleteFunc(s.proofs, func(address string, proof successorProof) bool {
 		if proof.isProbing && now >= proof.expiryTime {
-			s.cutOffExpiryTimes[address] = now.Add(detector.UnreliablePeriod)
+			s.probeBackoffs[address] = min(max(2*s.probeBackoffs[address], minProbeBackoff), detector.UnreliablePeriod)
+			s.cutOffExpiryTimes[address] = max(s.cutOffExpiryTimes[address], now.Add(s.probeBackoffs[address]))
 		}
 		return now >= proof.expiryTime
 	})
+	maps.DeleteFunc(s.probeBackoffs, func(address string, _ time.Duration) bool { return s.config.Monitor.GetPeer(address) == nil })
 }
