@@ -57,7 +57,8 @@ type Load struct {
 	GrowthCount int `json:"growthCount"`
 	// InheritedCount is the most that the failure of one peer would add.
 	InheritedCount int `json:"inheritedCount"`
-	// RemoteCount is the participants for which the node stands by, in any rank, for owners in other regions.
+	// RemoteCount is the participants for which the node stands by, in any rank, for owners in the region of the
+	// heartbeat's sender. The loss of that region adds no others.
 	RemoteCount int `json:"-"`
 	// OtherDrainCount is what the drains of peers other than the heartbeat's sender are about to add.
 	OtherDrainCount int `json:"-"`

@@ -37,6 +37,7 @@ func (n *Node) handleHeartbeat(address string, heartbeat *wire.Heartbeat, replyP
 			reply.DataDemand, reply.DataKeyDigest = n.rosters.GetDataDemand(), n.dataKeys.GetDigest()
 		} else {
 			reply.Load.OtherDrainCount = n.countOtherDrains(address)
+			reply.Load.RemoteCount = n.countRegionStandbys(n.peers.GetRegion(address))
 		}
 		reply.RegionRoundTrips = n.distances.ListMeasured()
 		n.send(address, &wire.Envelope{HeartbeatReply: reply, RelayProbe: replyProbe})

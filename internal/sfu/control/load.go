@@ -89,10 +89,17 @@ func (n *Node) getLoad() wire.Load {
 	load.IsStoreUnreachable = load.IsStoreUnreachable || !n.hasRegistered
 	for _, watch := range n.ownerWatches.ListValues() {
 		load.InheritedCount = max(load.InheritedCount, watch.reservedCount)
-		if !n.peers.IsNear(watch.peer.Address) {
-			load.RemoteCount += watch.anyRankCount
-		}
 	}
 	load.InheritedCount += n.estimateUnreplicatedShare(0)
 	return load
+}
+
+// countRegionStandbys returns the participants for which this node stands by, in any rank, for owners in region.
+func (n *Node) countRegionStandbys(region string) (count int) {
+	for watch := range n.ownerWatches.IterateValues() {
+		if n.peers.GetRegion(watch.peer.Address) == region {
+			count += watch.anyRankCount
+		}
+	}
+	return count
 }

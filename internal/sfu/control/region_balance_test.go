@@ -60,3 +60,17 @@ func TestFarStandbysOverflowToTheNextRegion(t *testing.T) {
 		t.Errorf("rooms that each node of us would inherit: expected 2 to 5, actual %v, and %v in the next region", nearCounts, farCounts)
 	}
 }
+
+// The other regions' far standbys cost a node nothing when eu is lost.
+func TestBusyRegionsShareTheLossOfAThird(t *testing.T) {
+	const nodeCount, capacity, roomsPerNode = 4, 100, 13
+	c := newRegionalCluster(t, nodeCount, capacity)
+	openRegionalRooms(c, "in", nodeCount*roomsPerNode)
+	openRegionalRooms(c, "us", nodeCount*roomsPerNode)
+	rooms := openRegionalRooms(c, "eu", nodeCount*roomsPerNode)
+	// An even share is 6.5, and us has a precedence of 1.5.
+	counts := slices.Concat(countFarStandbys(c, rooms, "us"), countFarStandbys(c, rooms, "in"))
+	if slices.Min(counts) < 4 || slices.Max(counts) > 9 {
+		t.Errorf("rooms that each node of us and in would inherit: expected 4 to 9, actual %v", counts)
+	}
+}
