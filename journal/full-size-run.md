@@ -74,3 +74,44 @@ That exceeds the 700 ms after which the scripted clients ask for a new session. 
 2. What did the work on joins, takeovers and claims gain at that size, and what does the store's uncompressed traffic cost?
 
 The pool gives 2,048 cores at most. To let the survivors carry Europe's calls, most American nodes get a third core, and the admission limit is 170 a core. That leaves fewer spare machines.
+
+### The run
+
+Commit bb57e8a3, seed 27011046: 73,518 participants in 12,203 rooms, 400 nodes, 29 gateways, 5 store members and 134 generators, on 475 machines. With its rehearsal it cost 567 core-hours. [The table](where-the-time-goes.md) has the times.
+
+Two mistakes of mine limit it.
+
+- **The scenario was shortened from 255 to 157 s.** The machines took six minutes to start, and I wasted two more on a layout that a closed pipe had cut off. The early joins came over 45 s and not 65, and the surge at 50 s. The faults came at 55, 77, 84, 102, 109 and 120 s, and Europe returned after 25 s. So every fault had less time to settle, and the run ended 12 s after the return.
+- **The records of 54 generators are lost.** I repeated `fleet collect` in a loop while the machines were being destroyed, and each call replaces the results. The clients' figures cover the other 80 generators, with 43,929 participants, merged by a build that accepts missing shards. The servers' logs and metrics are complete, except one store member's metrics.
+
+**Nothing collapsed. At 154 s the surviving nodes had all 73,518 participants, and the checker found no violation among the 43,929. But the run is not valid:** 463 of those had an outage of over 3 s that no injected fault explains. No generator of the 104 with a log fell behind.
+
+| | First run | Second run |
+|---|---|---|
+| Without media at the end; never admitted | 18,348; 1,124 | No dropped call; none |
+| First audio in the surge, p99 | 3.07 s | 1.80 s |
+| A join's commit in the surge, p50 / p99 | 826 / 2,308 ms | 247 / 1,042 ms |
+| Rooms taken from nodes without a fault, until the loss | 263, from 19 nodes | 82, from 5 |
+| Takeover after the loss, p50 / p99 / last | 0.67 / 1.98 / 14.7 s | 0.28 / 0.66 / 0.89 s |
+| Rooms recovered without their standby | 42 | None |
+| Claims after the loss, p50 / p99 | 7.8 / 15.2 s | 7.8 / 13.4 s |
+| Moves after the loss | 4,426 | 1,618 |
+| Audio gap over all faults, p50 / p99 | | 614 / 1,351 ms |
+| Affected clients that restarted ICE | | 14 of 16,615 |
+| Worst-1% stall; audio loss | | 25%; 23% |
+
+The second run had 20% more cores in the surviving regions and a shorter period before the loss, so not every gain is the code's.
+
+### Findings
+
+**1. India inherited almost nothing, and America's small nodes were saturated.** The medians went from 190 to 198 participants in India, from 212 to 353 on three American cores, and from 147 to 285 on two. Those last had 9% idle CPU at the median, and the worst none.
+A far standby reported the calls of both other regions as what it would inherit. See [the bug](bugs/far-standby-counts-two-regions.md). The first run had shown the same, and I had blamed its admission limit.
+
+**2. The outages were on saturated machines.** I listed them for 16 generators: 91 members of 25 rooms. In 17 rooms, the member's own machine had under 10% idle CPU. I traced four of the other eight, and each had another section on such a machine.
+Those nodes paused video, which is two thirds of the worst 1%'s stall. A node cannot see the CPU that the machine's tunnels take, so it also received rooms while it was saturated.
+
+**3. The claims were as slow without an election.** This time the store's leader survived, so each commit needed India, 200 ms away. Claims committed at 175 to 860 a second, in batches 3 to 4 s apart on one node, while the leader was 23 to 60% idle. The database grew by 80 MB in 8 s, twice as fast as in the surge.
+
+**4. Five nodes lost rooms without an injected fault.** Three had 50 to 78% of their CPU time stolen at that moment. The other two are not traced.
+
+The budget allows no third run, so the fixes that followed have run only in the model.

@@ -2,9 +2,48 @@
 
 The main job is the 9:00 peak, with faults.
 
-## At full size
+## At full size, after the work on speed
 
-One [run](full-size-run.md) of commit f1522e6c, with 73,353 participants on 400 nodes. [bench/fleet](../bench/fleet/README.md#the-tables) has the method. It was healthy until the loss of a region, and collapsed after that. The figures precede all work on speed that followed it.
+The [second run](full-size-run.md#the-second-run), of commit bb57e8a3, had 73,518 participants on 400 nodes, in a shortened scenario. It did not collapse. The joins cover 60% of the participants. [bench/fleet](../bench/fleet/README.md#the-tables) has the method.
+
+| Phase | Limit, s | Nodes | Half / 90% / the last have finished, s | The last tenth: work; stolen CPU; idle CPU | The others |
+|---|---|---|---|---|---|
+| Surge of about 20,000 joins | 10.2 | 390 | 10.4 / 11.0 / 12.2 | 32 newcomers; 1%; 43% | 29; 1%; 46% |
+| Loss of Europe | 0.09 to 0.2 | 200 | 0.37 / 0.51 / 0.89 | 41 rooms; 11%; 18% | 27; 3%; 37% |
+
+| Until 90% had finished, % of the cores | Role | Computing | Sending | Other kernel time | Tunnels and interrupts | Disk | Stolen | Idle |
+|---|---|---|---|---|---|---|---|---|
+| Surge | Nodes | 10.2 | 3.4 | 2.1 | 35.3 | 0 | 2.9 | 46.2 |
+| | Gateways | 9.9 | 2.1 | 3.7 | 31.6 | 0 | 2.3 | 50.3 |
+| | Store | 23.3 | 1.1 | 5.6 | 12.7 | 1.3 | 0.4 | 55.6 |
+| Steady calls | Nodes | 9.5 | 3.8 | 1.6 | 36.3 | 0 | 2.9 | 45.9 |
+| | Gateways | 5.7 | 1.8 | 2.6 | 27.0 | 0 | 3.4 | 59.6 |
+| | Store | 3.0 | 0.2 | 1.3 | 3.3 | 0.1 | 0.1 | 92.1 |
+| Loss of Europe | Nodes | 11.8 | 5.1 | 3.5 | 40.0 | 0 | 4.6 | 34.9 |
+| | Gateways | 10.9 | 2.3 | 3.0 | 36.7 | 0 | 2.9 | 44.2 |
+| | Store | 12.8 | 0.5 | 1.4 | 8.6 | 0.4 | 0.1 | 76.1 |
+
+| Joins, p50 / p99 in ms | Connection | Commit | Offer | ICE | DTLS | Audio | First audio, p99 |
+|---|---|---|---|---|---|---|---|
+| Before the surge | 101 / 707 | 215 / 883 | 1 / 321 | 61 / 199 | 68 / 529 | 8 / 52 | 1,768 |
+| The surge | 102 / 703 | 247 / 1,042 | 1 / 337 | 61 / 224 | 71 / 541 | 8 / 54 | 1,803, against a limit of about 700 |
+| 10 to 20 s after the loss | 104 / 871 | 787 / 3,649 | 0 / 667 | 83 / 306 | 99 / 665 | 7 / 47 | 2,411 |
+
+| Fault | Takeovers | Takeover, p50 / p99 in s | Claim, p50 / p99 in s |
+|---|---|---|---|
+| A kill in the surge; one room had no standby yet | 44 | 0.06 / 1.86 | 0.37 / 1.86 |
+| A kill of the largest node | 117 | 0.01 / 0.03 | 0.32 / 0.36 |
+| Seven isolated nodes, and the store's leader | 305 | 0.24 / 0.40 | 1.71 / 2.32 |
+| Six crashed nodes | 239 | 0.25 / 0.44 | 1.13 / 1.38 |
+| Loss of Europe | 5,816 | 0.28 / 0.66 | 7.83 / 13.38 |
+
+- **The surge is within 1.2 times its limit,** and first audio within 2.6 times. The machines wait. The slowest 1% of the connections and handshakes each take over 0.5 s, as a retransmission on a lossy link does.
+- **The takeover's last nodes had half as many rooms again,** and machines with less CPU left. The median room is within 1.4 to 3 times the limit.
+- **The claims are the worst gap,** at about 20 times two round trips to the store. They wait for the store, whose leader was 23 to 60% idle. Media does not wait for them, but joins and new standbys do.
+
+## At full size, before it
+
+One [run](full-size-run.md) of commit f1522e6c, with 73,353 participants on 400 nodes. It was healthy until the loss of a region, and collapsed after that. The figures precede all work on speed that followed it.
 
 | Phase | Limit, s | Nodes | Half / 90% / the last have finished, s | The last tenth: work; stolen CPU; idle CPU | The others |
 |---|---|---|---|---|---|
