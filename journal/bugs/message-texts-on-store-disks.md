@@ -8,4 +8,6 @@
 
 **Fix.** Entries are [encrypted](../message-encryption.md).
 
+**The upgrade step** first said to empty the members one at a time. A second tester found up to 462 of 500 texts afterwards: a learner copies the leader's whole file, with its free pages. A restart of all members writes the file from the live records, and left none.
+
 **Test.** `TestNoTransactionHasTheTextOfAMessage`.
