@@ -106,6 +106,22 @@ rooms: [{size: 2, links: link, join: {over: 1s}}], faults: [{at: 8s, action: kil
 	})
 }
 
+func TestLeaveIsPromptWhileTheRoomsExceedTheDataBudget(t *testing.T) {
+	runOpenBug(t, openBug{
+		reason: "Leave promises the delivery of its member's messages, which wait for the budget",
+		scenario: `duration: 12s, cluster: {data_bytes_per_second: %s}, links: {good: ` + goodLink + `},
+rooms: [{size: 4, cameras: 0, links: good, join: {over: 1s}, stay: 4s, signalling: {message_interval: 200ms, message_bytes: 3000}}]`,
+		control: "2000000", trigger: "10000",
+		check: func(t *testing.T, run *checker.Run) {
+			for _, record := range run.Records {
+				if history := &record.History; history.LeaveAckAt-history.LeaveRequestAt > 5*time.Second {
+					t.Errorf("participant %d: the leave of %s was not acknowledged within 5s", record.Index, history.LeaveRequestAt)
+				}
+			}
+		},
+	})
+}
+
 func TestDrainInterruptsAScreenForUnderOneSecond(t *testing.T) {
 	runOpenBug(t, openBug{
 		reason: "the new owner needs a keyframe, which a weak link delivers slowly",
