@@ -123,3 +123,9 @@ func HoldsAdmission(writer *roster.Writer, leave *roster.Change, now eventloop.W
 	former := findMembership(writer, leave.Record.ID, func() *roster.Change { return leave }, now)
 	return former.endVersion > meeting.StartVersion && (meeting.IsLocked || meeting.HasWaitingRoom || former.record.IsAdmitted())
 }
+
+// HoldsHostPromotion reports whether identity, as it was at version, would join as a host with any token. That outlasts its leave in the log.
+func HoldsHostPromotion(writer *roster.Writer, identity string, version uint64, now eventloop.WallTime) bool {
+	override := writer.GetOverride(identity, writer.Staged.GetMeeting().StartVersion)
+	return override.PromotedRights.IsHost && override.Version < version && !writer.HasMeetingEnded(now)
+}

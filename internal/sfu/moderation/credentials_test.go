@@ -269,6 +269,32 @@ func TestLaterActionOnAFormerIssuerLetsItsGuestReload(t *testing.T) {
 	}
 }
 
+func TestRemovalFindsAPromotedHostAfterItsLeaveHasExpired(t *testing.T) {
+	for _, sender := range []string{"host", "server API"} {
+		t.Run(sender, func(t *testing.T) {
+			t.Parallel()
+			m := startMeeting(t, 0, 0)
+			promoted := m.startClient(func(c *client) {
+				c.AccessToken, _ = m.Keyring.SignAccessTokenAt(c.Claims, m.GetWallTime(), m.GetWallTime().Add(time.Hour))
+			})
+			identity := promoted.Claims.Identity
+			m.runHostCommands(command{Action: protocol.ActionPromote, Identity: identity, Rights: hostRight})
+			m.leaveRoom(promoted)
+			m.Loop.RunFor(roster.Retention + time.Minute)
+			// The log keeps the change before the first whose webhook is outstanding.
+			m.runHostCommands(command{Action: protocol.ActionUnlock}, command{Action: protocol.ActionLock})
+			if sender == "host" {
+				m.runHostCommands(command{Action: protocol.ActionRemove, Identity: identity})
+			} else {
+				checkEqual(t, "the answer for a former member", protocol.ErrorNotFound, m.removeByAPI(promoted))
+			}
+			m.Loop.RunFor(2 * time.Second)
+			checkEqual(t, "the join with its token", string(protocol.ErrorInvalidToken), describeJoin(m.joinWithToken(promoted.Join.Token, "")))
+			checkEqual(t, "the join with a new token", string(protocol.ErrorRoomLocked), describeJoin(m.joinWithNewToken(promoted)))
+		})
+	}
+}
+
 func TestHostsRemovalThatFindsNoMemberRevokesNothing(t *testing.T) {
 	t.Parallel()
 	m := startMeeting(t, 0, 1)

@@ -1,6 +1,7 @@
 package room
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -174,7 +175,10 @@ func (r *Room) removeIdentity(request *wire.AdminRequest, reply func(wire.AdminR
 	staged, wasPresent := r.writer.Staged, r.wasTargetPresent(request)
 	// A former member's tokens are revoked too. A further delivery of request has the same WallTime, and so adds none.
 	record, leave := r.findTarget(request)
-	if request.Command.SenderID != 0 && !wasPresent && leave != nil && !moderation.HoldsAdmission(r.writer, leave, r.loop.GetWallTime()) {
+	switch now := r.loop.GetWallTime(); {
+	case moderation.HoldsHostPromotion(r.writer, request.Identity, request.RosterVersion, now):
+		record = cmp.Or(record, &roster.Record{Member: protocol.Member{Identity: request.Identity}})
+	case request.Command.SenderID != 0 && !wasPresent && leave != nil && !moderation.HoldsAdmission(r.writer, leave, now):
 		record = nil
 	}
 	if !wasPresent && !r.admitResult(request, request.NewAbsenceError(), reply) {
