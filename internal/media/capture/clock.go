@@ -24,6 +24,24 @@ type SenderClock struct {
 	IsOffset bool
 	// Correction undoes the steps of the sender's wall clock.
 	Correction time.Duration
+	// latestStep is the latest part of Correction, and offsetBeforeStep the Offset at that time.
+	latestStep, offsetBeforeStep time.Duration
+}
+
+// correctStep takes a report whose timestamp is step ahead of its time, and that has taken delay by that time.
+// It returns the change of Correction.
+func (c *SenderClock) correctStep(step, delay time.Duration) (change time.Duration) {
+	switch {
+	case step.Abs() <= minClockStep:
+	case (step + c.latestStep).Abs() <= minClockStep/2:
+		// This stream's reports agree without latestStep, so only another stream's RTP clock had stepped.
+		change, c.latestStep, c.Offset = -c.latestStep, 0, c.offsetBeforeStep
+	case (delay - step).Abs() < delay.Abs():
+		// The arrival suggests that the wall clock has stepped, but a queue looks the same.
+		change, c.latestStep, c.offsetBeforeStep = step, step, c.Offset
+	}
+	c.Correction += change
+	return change
 }
 
 // HandleReport keeps the offset of the fastest report. It creeps upwards, by
@@ -82,15 +100,16 @@ func (c *Clock) HandleReport(sendTime eventloop.Time, info rtppacket.SenderInfo)
 		c.FirstReportedTimestamp = c.Timestamps.GetHighest() + 1
 	}
 	reportTime, timestamp := info.NTPTime.ToTime().Add(c.Sender.Correction), c.unwrapTimestamp(sendTime, info.Timestamp)
+	var change time.Duration
 	if c.HasReport {
-		// Only two reports show a step, since AnchorShift is an estimate. The arrival shows which of the two clocks has stepped.
-		step := c.GetCaptureTime(timestamp).Sub(reportTime.Add(c.Sender.Offset)) - c.AnchorShift
-		if delay := sendTime.Sub(reportTime.Add(c.Sender.Offset)); step.Abs() > minClockStep && (delay-step).Abs() < delay.Abs() {
-			c.Sender.Correction, reportTime = c.Sender.Correction+step, reportTime.Add(step)
-		}
+		// Only two reports show a step, since AnchorShift is an estimate.
+		localTime := reportTime.Add(c.Sender.Offset)
+		change = c.Sender.correctStep(c.GetCaptureTime(timestamp).Sub(localTime)-c.AnchorShift, sendTime.Sub(localTime))
 	}
-	c.AnchorTime, c.AnchorTimestamp, c.AnchorShift, c.HasReport, c.IsInherited = reportTime, timestamp, 0, true, false
-	c.Sender.HandleReport(sendTime, c.AnchorTime)
+	c.AnchorTime, c.AnchorTimestamp, c.AnchorShift, c.HasReport, c.IsInherited = reportTime.Add(change), timestamp, 0, true, false
+	if change == 0 {
+		c.Sender.HandleReport(sendTime, c.AnchorTime)
+	}
 }
 
 // ShiftAnchor adds step to the stream's capture times until the anchor is next set.

@@ -43,3 +43,26 @@ func TestStepOfTheSendersWallClockDoesNotMoveCaptureTimes(t *testing.T) {
 		}
 	}
 }
+
+// The audio's RTP clock steps, and its report waits for about as long, which resembles a step of the wall clock.
+func TestQueuedStepOfOneStreamsTimestampsMovesNoOtherStream(t *testing.T) {
+	const step = 250 * time.Millisecond
+	for _, queueDelay := range []time.Duration{130 * time.Millisecond, 170 * time.Millisecond, 400 * time.Millisecond} {
+		sender := &SenderClock{}
+		audio, video := &Clock{Sender: sender, Rate: profile.AudioClockRate}, &Clock{Sender: sender, Rate: profile.VideoClockRate}
+		sendReport := func(clock *Clock, elapsed, lead, delay time.Duration) (captureError time.Duration) {
+			reportTime, ticks := clockTestStart.Add(elapsed), rtppacket.ConvertToTicks(elapsed+lead, clock.Rate)
+			clock.HandleReport(reportTime.Add(delay), rtppacket.SenderInfo{NTPTime: rtppacket.ConvertToNTP(reportTime), Timestamp: uint32(ticks)})
+			return clock.GetCaptureTime(clock.Timestamps.GetHighest()).Sub(reportTime).Abs()
+		}
+		sendReport(audio, 0, 0, 0)
+		sendReport(video, 0, 0, 0)
+		for index, delay := range []time.Duration{queueDelay, queueDelay, 0} {
+			elapsed := time.Duration(index+1) * time.Second
+			audioError, videoError := sendReport(audio, elapsed, step, delay), sendReport(video, elapsed, 0, delay)
+			if videoError > 5*time.Millisecond || delay == 0 && audioError > 5*time.Millisecond {
+				t.Errorf("report %d with a queue of %v: video is off by %v and audio by %v", index, queueDelay, videoError, audioError)
+			}
+		}
+	}
+}
