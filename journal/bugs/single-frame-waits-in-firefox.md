@@ -13,6 +13,18 @@ Without that condition, the late keyframe of an ended share would start the next
 
 **Cost.** A keyframe of an ended share that is over 1 s later than signalling can be shown, if the next share's takes over 1 s more. The limit was 3 s.
 
-**Open.** A slot that showed another member still needs the renewed subscription in Firefox. A timeout would end that wait too, but could show the other member. Chromium is unchanged.
+**Second fix.** A slot that had shown another member still needed the renewed subscription. A timeout would end that wait, but could show the other member.
+For 1 s after a screen's keyframe that changes the sender, a hidden element now reads the track. A frame with that keyframe's RTP timestamp completes the change.
+A keyframe from just before `slots` also counts as the tile's own if the previous tile had another sender.
 
-**Tests.** `test/web/slots.test.js`, whose former todo test now passes. A new one has the other member's slot.
+Two presenters took turns with a canvas of one frame, on busy cores. From the start of the share to the picture:
+
+| Viewer | Before | After |
+|---|---|---|
+| Firefox | 2.9 to 3.6 s, 3 or 4 frames decoded | 1.2 to 1.8 s, 1 or 2 frames |
+| Chromium | 1.6 to 2.9 s | 2.3 to 2.9 s, by the same code |
+
+**Open.** Chromium gives an element no frame from before its connection, and the tile may connect only once the previous member's frames are out. So it still needs the renewed subscription.
+Copying the decoded keyframe into the tile's snapshot would avoid that, and was not built.
+
+**Tests.** `test/web/slots.test.js`, whose former todo test now passes. Three cases have the other member's slot.

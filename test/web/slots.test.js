@@ -5,15 +5,24 @@ import { setImmediate as runPendingTasks } from 'node:timers/promises';
 const MEMBER_ID = 7;
 const SSRC = 1;
 
+/** @type {Set<(time: number, metadata: {rtpTimestamp: number}) => void>} */
+const frameCallbacks = new Set();
+
 // The SDK detects Firefox when it loads. An element loads its first frame at once.
 Object.assign(globalThis, {
   HTMLVideoElement: { prototype: { mozPaintedFrames: 0 } },
   MediaStream: class {},
+  VideoFrame: class {},
   document: {
     createElement: () => ({
       set onloadeddata(/** @type {() => void} */ handleLoad) {
         handleLoad();
       },
+      readyState: 2,
+      HAVE_CURRENT_DATA: 2,
+      play: async () => {},
+      requestVideoFrameCallback: (/** @type {any} */ callback) => frameCallbacks.add(callback) && callback,
+      cancelVideoFrameCallback: (/** @type {any} */ callback) => frameCallbacks.delete(callback),
     }),
   },
   Worker: class {
@@ -42,6 +51,9 @@ function createTile() {
   return tile;
 }
 
+const createScreenTile = (memberId = MEMBER_ID) =>
+  Object.assign(createTile(), { memberId, source: 'screen', isMarked: true });
+
 /**
  * Starts a router with one slot in virtual time.
  * @param {import('node:test').TestContext} context
@@ -49,6 +61,7 @@ function createTile() {
  */
 async function startRouter(context, hasTransforms) {
   let now = 0;
+  frameCallbacks.clear();
   context.mock.timers.enable({ apis: ['setTimeout'] });
   context.mock.method(performance, 'now', () => now);
   /** @type {any} */
@@ -235,20 +248,75 @@ test("in Firefox, an ended share's late keyframe does not start the next share",
   assert.equal(tile.isPlaying, false);
 });
 
-test(
-  "in Firefox, a share's only keyframe is shown within 1.2 s in a slot that showed another member",
-  { todo: 'Firefox lists a frame only when the next packet arrives' },
-  async (context) => {
+for (const isSlotsMessageLate of [false, true]) {
+  test(`in Firefox, a share's only keyframe is shown within 1.2 s in a slot that showed another member, with isSlotsMessageLate ${isSlotsMessageLate}`, async (context) => {
     const { assignSlot, outputKeyframe, advanceTime, sources } = await startRouter(context, true);
     assignSlot(createTile());
     await outputKeyframe(0);
-    const tile = Object.assign(createTile(), { memberId: MEMBER_ID + 1 });
-    assignSlot(tile);
+    const tile = createScreenTile(MEMBER_ID + 1);
+    if (!isSlotsMessageLate) assignSlot(tile);
     const [lastFrame] = sources;
-    await outputKeyframe(450_000, tile.memberId);
+    await outputKeyframe(450_000, tile.memberId, 'screen');
     sources[0] = lastFrame;
+    assignSlot(tile);
+    for (const callback of [...frameCallbacks]) callback(0, { rtpTimestamp: 450_000 });
     await advanceTime(1200);
+    assert.deepEqual([tile.isPlaying, frameCallbacks.size], [true, 0]);
+  });
+}
+
+test("in Firefox, a screen's tile does not play while its slot outputs only the previous member", async (context) => {
+  const { assignSlot, outputKeyframe, advanceTime, sources } = await startRouter(context, true);
+  assignSlot(createTile());
+  await outputKeyframe(0);
+  const tile = createScreenTile(MEMBER_ID + 1);
+  assignSlot(tile);
+  const [lastFrame] = sources;
+  await outputKeyframe(450_000, tile.memberId, 'screen');
+  sources[0] = lastFrame;
+  for (const callback of [...frameCallbacks]) callback(0, { rtpTimestamp: 9000 });
+  await advanceTime(5000);
+  assert.equal(tile.isPlaying, false);
+});
+
+for (const hasKeyframe of [true, false]) {
+  test(`a restarted share does not play the late frames of its predecessor, with hasKeyframe ${hasKeyframe}`, async (context) => {
+    const { assignSlot, outputKeyframe, advanceTime, sources } = await startRouter(context, true);
+    assignSlot(createScreenTile());
+    await outputKeyframe(0, MEMBER_ID, 'screen');
+    await advanceTime(5000);
+    assignSlot();
+    await advanceTime(100);
+    const tile = createScreenTile();
+    assignSlot(tile);
+    /** @param {number[]} rtpTimestamps */
+    async function outputFrames(rtpTimestamps) {
+      for (const rtpTimestamp of rtpTimestamps) {
+        sources[0] = { source: SSRC, rtpTimestamp };
+        await advanceTime(200);
+      }
+    }
+    await outputFrames([9000, 18_000, 27_000, 36_000]);
+    assert.equal(tile.isPlaying, false);
+    // Without a keyframe after the Slots message, the share has started before it.
+    if (hasKeyframe) await outputKeyframe(450_000, MEMBER_ID, 'screen');
+    await outputFrames(hasKeyframe ? [450_000] : [459_000, 468_000, 477_000]);
     assert.equal(tile.isPlaying, true);
+  });
+}
+
+test(
+  'a restarted share does not play a late keyframe of its predecessor',
+  { todo: 'the keyframes of both shares have the same CSRCs' },
+  async (context) => {
+    const { assignSlot, outputKeyframe, advanceTime } = await startRouter(context, true);
+    assignSlot(createScreenTile());
+    await outputKeyframe(0, MEMBER_ID, 'screen');
+    const tile = createScreenTile();
+    assignSlot(tile);
+    await outputKeyframe(9000, MEMBER_ID, 'screen');
+    await advanceTime(200);
+    assert.equal(tile.isPlaying, false);
   },
 );
 

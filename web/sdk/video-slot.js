@@ -16,7 +16,7 @@ const NEW_FRAME_TIMEOUT_MS = 3000;
 const KEYFRAME_OUTPUT_TIMEOUT_MS = 1000;
 /** A keyframe that precedes a Slots message by less than this may be the first frame of the tile that it assigns. */
 const MAX_SLOTS_DELAY_MS = 1000;
-/** A keyframe that follows the end of a slot's tile by less than this may still belong to that tile. */
+/** A frame that follows the end of a slot's tile by less than this may still belong to that tile. */
 const MAX_MEDIA_DELAY_MS = 1000;
 /** Ends the wait for an element whose load has been cancelled, as by `detach`. */
 const LOAD_START_TIMEOUT_MS = 500;
@@ -60,10 +60,11 @@ function hasReachedTimestamp(frame, rtpTimestamp) {
 
 /**
  * A tile's wait for a frame of its own. `keyframe` is the first since the assignment, on the latest SSRC. Without one,
- * the listed `rtpTimestamp` must change `pendingChangeCount` more times.
+ * the listed `rtpTimestamp` must change `pendingChangeCount` more times after `countStartTime`.
  * @typedef {object} StaleFrame
  * @property {number | undefined} rtpTimestamp
  * @property {number} pendingChangeCount
+ * @property {number} countStartTime
  * @property {SlotKeyframe} [keyframe]
  * @property {number} deadline
  * @property {boolean} isReplaced
@@ -119,12 +120,18 @@ export class VideoSlot {
   #change;
   /**
    * The track's latest frame when the slot got its present tile, until a later one is output. Firefox would start
-   * the tile with it, and it can be older than the tile's picture, or belong to an ended share.
+   * the tile with it, and it can be older than the tile's picture, or belong to an ended share. In any browser, the
+   * frames of an ended share can still be on their way when the next one gets the slot.
    * @type {StaleFrame | undefined}
    */
   #staleFrame;
   /** @type {RemoteVideoTrack | undefined} */
   #tile;
+  /**
+   * The latest tile that the slot has lost.
+   * @type {RemoteVideoTrack | undefined}
+   */
+  #previousTile;
   /** @type {Timeline | undefined} */
   #timeline;
   #parity;
@@ -167,15 +174,22 @@ export class VideoSlot {
   setTile(tile) {
     if (tile === this.#tile) return;
     const now = performance.now();
+    const previous = (this.#previousTile = this.#tile ?? this.#previousTile);
+    const hasOtherSender = previous && tile && (previous.memberId !== tile.memberId || previous.source !== tile.source);
+    // Until then, a frame with the tile's member and source can belong to the previous tile.
+    const ambiguityEndTime = hasOtherSender ? -Infinity : Math.min(this.#releaseTime, now) + MAX_MEDIA_DELAY_MS;
+    const isRestartedShare = tile?.source === 'screen' && tile !== previous && now < ambiguityEndTime;
     const hasRecentKeyframe = now - this.#keyframeTime < MAX_SLOTS_DELAY_MS;
-    const hasOwnKeyframe = hasRecentKeyframe && this.#keyframeTime - this.#releaseTime > MAX_MEDIA_DELAY_MS;
+    const hasOwnKeyframe = hasRecentKeyframe && this.#keyframeTime > ambiguityEndTime;
     this.#tile = tile;
     this.#releaseTime = tile ? Infinity : now;
-    if (!HAS_MEDIA_GRAPH || !this.#hasGatedKeyframe) return;
+    this.#staleFrame = undefined;
+    if (!(HAS_MEDIA_GRAPH || isRestartedShare) || !this.#hasGatedKeyframe) return;
     this.#staleFrame = {
       rtpTimestamp: this.#getLatestFrame()?.rtpTimestamp,
       // Firefox lists a frame only when the next packet arrives, so the first change can be the previous tile's last frame.
       pendingChangeCount: hasRecentKeyframe ? 1 : 2,
+      countStartTime: isRestartedShare ? ambiguityEndTime : now,
       deadline: hasOwnKeyframe ? this.#keyframeTime + KEYFRAME_OUTPUT_TIMEOUT_MS : now + NEW_FRAME_TIMEOUT_MS,
       isReplaced: false,
     };
@@ -282,7 +296,7 @@ export class VideoSlot {
     const latest = this.#getLatestFrame();
     if (latest && latest.rtpTimestamp !== staleFrame.rtpTimestamp) {
       staleFrame.rtpTimestamp = latest.rtpTimestamp;
-      staleFrame.pendingChangeCount--;
+      if (performance.now() >= staleFrame.countStartTime) staleFrame.pendingChangeCount--;
     }
     const { keyframe } = staleFrame;
     const hasNewFrame = keyframe
@@ -304,7 +318,11 @@ export class VideoSlot {
       const id = getTimelineId(ssrc);
       this.#timeline = { id, ssrc, startTimestamp: rtpTimestamp, startTime: this.#keyframeTime, hasOutput: false };
     }
-    if (this.#staleFrame && this.#staleFrame.keyframe?.ssrc !== ssrc) {
+    if (this.#staleFrame && !HAS_MEDIA_GRAPH) {
+      // Chromium gives an element no frame from before its connection, so a later one would miss this keyframe.
+      this.#staleFrame = undefined;
+      if (!isMemberChange) this.#handleChange();
+    } else if (this.#staleFrame && this.#staleFrame.keyframe?.ssrc !== ssrc) {
       this.#staleFrame.keyframe = keyframe;
       this.#staleFrame.deadline = this.#keyframeTime + KEYFRAME_OUTPUT_TIMEOUT_MS;
     }
@@ -323,7 +341,22 @@ export class VideoSlot {
     const wasPlayable = this.#sender !== undefined;
     this.#sender = undefined;
     this.#handleChange();
+    if (HAS_MEDIA_GRAPH && keyframe.isMarked) this.#watchKeyframeOutput(keyframe);
     if (HAS_MEDIA_GRAPH && wasPlayable) await waitForMediaGraph(this.track);
+  }
+
+  /**
+   * Completes the change that `keyframe` has started when the track outputs that frame. Firefox lists a frame only
+   * when the next packet arrives, which a still screen does not send.
+   * @param {SlotKeyframe} keyframe
+   */
+  #watchKeyframeOutput(keyframe) {
+    const change = this.#change;
+    const stopReading = readFrames(this.track, (picture, rtpTimestamp) => {
+      closePicture(picture);
+      if (change && !change.isDecoded && rtpTimestamp === keyframe.rtpTimestamp) void this.#completeChange(change);
+    });
+    setTimeout(stopReading, KEYFRAME_OUTPUT_TIMEOUT_MS);
   }
 
   /** @param {{sender: Sender, isDecoded: boolean}} change */
