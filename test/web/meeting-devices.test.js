@@ -75,6 +75,24 @@ test('restoreChoices opens no device once the join has started', async (context)
   }
 });
 
+test("reopenChoices opens this tab's devices, whatever another tab has saved", async (context) => {
+  installPage(LINK);
+  localStorage.setItem('microphone', 'off');
+  const room = new Room();
+  const { mock } = context.mock.method(room.localParticipant, 'setSourceEnabled', async () => {});
+  const devices = new Devices(room, assert.fail);
+  await devices.restoreChoices();
+  mock.resetCalls();
+  localStorage.setItem('microphone', 'on');
+  localStorage.setItem('camera', 'off');
+  room.localParticipant.rights.publish = true;
+  await devices.reopenChoices();
+  assert.deepEqual(
+    mock.calls.map((call) => call.arguments[0]),
+    ['camera'],
+  );
+});
+
 test('a choice lasts for the page if the browser blocks site data', () => {
   installPage(`${LINK}&microphone=off`);
   Object.defineProperty(globalThis, 'localStorage', {

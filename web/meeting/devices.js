@@ -31,6 +31,11 @@ export class Devices {
    */
   #forbiddenSources = [];
   /**
+   * The sources that the user has on in this tab. The saved choices are shared with the other tabs.
+   * @type {Set<Source>}
+   */
+  #chosenSources = new Set();
+  /**
    * The latest request for each source whose device has not opened yet. The source counts as on.
    * @type {Map<Source, symbol>}
    */
@@ -92,7 +97,7 @@ export class Devices {
   /** Opens the devices that the waiting room has turned off, as far as the member may use them. */
   async reopenChoices() {
     const { rights, blockedSources } = this.#room.localParticipant;
-    const sources = listEnabledSources().filter((source) => rights.publish && !blockedSources.includes(source));
+    const sources = [...this.#chosenSources].filter((source) => rights.publish && !blockedSources.includes(source));
     await Promise.all(sources.map((source) => this.#setEnabled(source, true)));
   }
 
@@ -119,6 +124,8 @@ export class Devices {
     const isLatest = () => this.#startingRequests.get(source) === request;
     if (isEnabled) this.#startingRequests.set(source, request);
     else this.#startingRequests.delete(source);
+    if (isEnabled && kind) this.#chosenSources.add(source);
+    else this.#chosenSources.delete(source);
     this.#clearProblem(source);
     void this.#render();
     try {
@@ -167,6 +174,7 @@ export class Devices {
   /** @param {Source} source */
   #handleMute(source) {
     setPreference(source, 'off');
+    this.#chosenSources.delete(source);
     // The SDK has disabled the source. This cancels a change of device that it has not been asked for yet.
     this.#startingRequests.delete(source);
     this.#mutedSources.add(source);
