@@ -1,6 +1,7 @@
 package egress
 
 import (
+	"github.com/curvato/steadycall/internal/media/allocator"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -30,6 +31,11 @@ func (t *tile) findLimit(now eventloop.Time) protocol.PauseReason {
 		return ""
 	case t.layer < offeredLayer && t.layer < t.getMaxLayer() && !t.receiver.downlink.WasCappedRecently():
 		return protocol.PauseDownlink
+	case t.layer == allocator.LayerCount-1-t.lateness.ExcludedCount && t.lateness.ExcludedCount > t.receiver.GetShedding().DroppedLayerCount:
+		if t.receiver.downlink.IsLossy() {
+			return protocol.PauseDownlink
+		}
+		return protocol.PauseSender
 	case t.layer < offeredLayer || t.getMaxLayer() < t.track.FindLayer(t.height):
 		return protocol.PauseOverload
 	default:

@@ -38,6 +38,10 @@ func (t *tile) recordLateness(now eventloop.Time, f *frames.Frame) {
 		return
 	}
 	link := &t.receiver.downlink
+	// If the sender's latency makes every frame late, a lower layer is no earlier.
+	if link.GetSlack(now, now.Add(-t.track.MinFrameAge)) < 0 {
+		return
+	}
 	if link.GetSlack(now, f.CaptureTime) < -maxBaseFrameDelay && link.Estimator.PredictQueueDelay(now) < maxDuplicateQueue &&
 		now.Sub(link.Estimator.GetDrainTime()) > collapseMemory {
 		t.lateness.HandleLateFrame(now, allocator.LayerCount-f.Layer)

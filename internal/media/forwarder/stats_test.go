@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/curvato/steadycall/internal/media/bwe"
+	"github.com/curvato/steadycall/internal/media/quality"
 	"github.com/curvato/steadycall/internal/sdk/uplink"
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 	"github.com/curvato/steadycall/protocol"
@@ -60,5 +61,38 @@ func TestStatsTellASlowViewerFromASlowSender(t *testing.T) {
 		if actual != test.expected || isUplinkLimited != (test.expected == protocol.PauseSender) {
 			t.Errorf("expected limit %q, actual %q with IsUplinkLimited %t", test.expected, actual, isUplinkLimited)
 		}
+	}
+}
+
+func TestUplinkIsNotBlamedForALayerThatTheCameraLacks(t *testing.T) {
+	for name, test := range map[string]struct {
+		layers    []uplink.Layer
+		rate      bwe.Bitrate
+		isLimited bool
+	}{
+		"one layer":    {cameraLayers[:1], 900 * bwe.Kbps, false},
+		"480p":         {[]uplink.Layer{{Width: 320, Height: 240, MaxBitrate: 120 * bwe.Kbps}, {Width: 640, Height: 480, MaxBitrate: 1200 * bwe.Kbps}}, 1300 * bwe.Kbps, false},
+		"three layers": {cameraLayers, 1200 * bwe.Kbps, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sender, receiver := startCustomLayerCall(t, protocol.SourceCamera, test.layers, newLink(test.rate, 0.1))
+			receiver.participant.TakeSample(quality.TransportUDP)
+			receiver.collectPictures(10 * time.Second)
+			sample, _ := receiver.participant.TakeSample(quality.TransportUDP)
+			if actual := sender.participant.GetStats().IsUplinkLimited; actual != test.isLimited || !test.isLimited && sample.ReducedTime > 0 {
+				t.Errorf("expected IsUplinkLimited %t, actual %t with a ReducedTime of %d ms", test.isLimited, actual, sample.ReducedTime)
+			}
+		})
+	}
+}
+
+func TestConstantLatencyOfACameraLowersNoLayer(t *testing.T) {
+	t.Parallel()
+	sender, receiver := startCustomLayerCall(t, protocol.SourceCamera, cameraLayers, goodLink)
+	sender.getVideoDelay = func() time.Duration { return 600 * time.Millisecond }
+	receiver.collectPictures(10 * time.Second)
+	if actual := receiver.participant.GetStats().Tiles[0]; actual.ForwardedHeight != 720 {
+		t.Errorf("expected a ForwardedHeight of 720, actual %+v", actual)
 	}
 }

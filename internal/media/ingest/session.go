@@ -96,7 +96,21 @@ func (u *Uplink) IsCameraLayerUnaffordable(layer int) bool {
 	for _, defaults := range u.tracks[0].getDefaults()[:layer+1] {
 		cost += defaults.Bitrate
 	}
-	return !u.encodings.isCameraLayerActive(layer) && u.steering.estimator.GetEstimate() < cost
+	return !u.encodings.isCameraLayerActive(layer) && u.steering.estimator.GetEstimate() < cost && u.mayHaveCameraLayer(layer)
+}
+
+// mayHaveCameraLayer reports whether the camera has sent layer, or the layer below leaves it possible. No client
+// declares its layers, and a slow uplink may never carry an upper one.
+func (u *Uplink) mayHaveCameraLayer(layer int) bool {
+	layers := &u.tracks[0].Layers
+	if layer == 0 || layers[layer].stream != nil {
+		return true
+	}
+	if layers[layer-1].stream == nil {
+		return !u.encodings.isCameraLayerActive(layer-1) && u.mayHaveCameraLayer(layer-1)
+	}
+	// Each layer has twice the height of the one below.
+	return 2*layers[layer-1].Height <= profile.CameraDefaults[profile.CameraLayerCount-1].Height
 }
 
 // GetMeter returns the meter of the uplink's packets.

@@ -59,9 +59,11 @@ type Track struct {
 	HasKeyframeRequest bool
 	PacketTime         eventloop.Time
 	FrameTime          eventloop.Time
-	LastFrameID        frames.ID
-	Codec              frames.Codec
-	ID                 protocol.Track
+	// MinFrameAge is the lowest recent age of an arriving frame, of any layer.
+	MinFrameAge time.Duration
+	LastFrameID frames.ID
+	Codec       frames.Codec
+	ID          protocol.Track
 
 	Cache frames.Cache
 
@@ -194,6 +196,7 @@ func (t *Track) handleFrame(now eventloop.Time, f *frames.Frame) {
 		layer.skipEndTime = max(layer.skipEndTime, now.Add(min(profile.ScreenDefaults[f.Layer].Bitrate.GetDuration(len(f.Data)), maxFrameSkipTime)))
 	}
 	layer.measureFrame(f, maxGap)
+	t.MinFrameAge = min(now.Sub(f.CaptureTime), t.MinFrameAge+now.Sub(t.FrameTime)/2)
 	layer.blockedTime, layer.IsBroken, t.FrameTime = 0, false, now
 	if f.IsKey && f.Layer == 0 {
 		t.HasOldChain = false

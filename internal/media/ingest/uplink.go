@@ -337,7 +337,7 @@ func (u *Uplink) HandleTick(now eventloop.Time) {
 func (c *encodingControl) lacksNeededCameraLayer(now eventloop.Time) bool {
 	for layer, neededTime := range c.neededTimes[0] {
 		if now.Sub(neededTime) < c.uplink.getLayerIdleTime() && !c.isCameraLayerActive(layer) {
-			return c.uplink.tracks[0].isPublished && c.uplink.steering.isActive
+			return c.uplink.tracks[0].isPublished && c.uplink.steering.isActive && c.uplink.mayHaveCameraLayer(layer)
 		}
 	}
 	return false
