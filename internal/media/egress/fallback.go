@@ -292,7 +292,7 @@ func (t *tile) getCoveredPlayoutDelay() time.Duration {
 			delay = min(delay, max(maxCoveredDelay-(link.Estimator.GetMinRTT()+senderRTT)/2-sender.GetRelayDelay(), playoutMargin))
 		}
 	}
-	return min(delay, maxPlayoutDelay).Round(50 * time.Millisecond)
+	return t.roundPlayoutDelay(delay)
 }
 
 // awaitsFirstFeedback reports whether a sharp stream of a lossy link waits, after a takeover, until feedback covers a

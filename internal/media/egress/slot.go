@@ -17,8 +17,9 @@ const (
 	// a burst of older ones for network delay, and then holds the live frames back by as much.
 	maxCachedFrameLag = 200 * time.Millisecond
 	// playoutMargin covers the detection of a loss. Lip sync delays audio too, so maxPlayoutDelay keeps the call conversational.
-	playoutMargin   = 100 * time.Millisecond
-	maxPlayoutDelay = 350 * time.Millisecond
+	playoutMargin    = 100 * time.Millisecond
+	maxPlayoutDelay  = 350 * time.Millisecond
+	playoutDelayStep = 50 * time.Millisecond
 )
 
 // videoSlot is one outgoing video stream, with the tile that it carries.
@@ -94,7 +95,16 @@ func (t *tile) getPlayoutDelay() time.Duration {
 	if sender := t.track.Sender; sender != nil && sender.IsLossy() {
 		delay += sender.GetRTT() + playoutMargin/2
 	}
-	return min(delay, maxPlayoutDelay).Round(50 * time.Millisecond)
+	return t.roundPlayoutDelay(delay)
+}
+
+// roundPlayoutDelay rounds delay to playoutDelayStep, but raises the previous result only if delay exceeds it by a whole step.
+// The round trips in delay are noisy, and each rise holds the picture, after which the client may show a fallback frame.
+func (t *tile) roundPlayoutDelay(delay time.Duration) time.Duration {
+	if delay = min(delay, maxPlayoutDelay); delay < t.playoutDelay || delay >= t.playoutDelay+playoutDelayStep {
+		t.playoutDelay = delay.Round(playoutDelayStep)
+	}
+	return t.playoutDelay
 }
 
 // sendMedia sends the next packet of f, the first frame in the queue of t.

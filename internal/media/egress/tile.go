@@ -85,6 +85,9 @@ type tile struct {
 	rampStartTime eventloop.Time
 	fallbackState
 
+	// playoutDelay is the latest result of roundPlayoutDelay.
+	playoutDelay time.Duration
+
 	height   int
 	backoff  backoff.Upgrade
 	lateness backoff.Lateness
