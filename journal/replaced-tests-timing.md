@@ -14,3 +14,7 @@ Each browser test that had changed since f1522e6c, and `call`, `recovery` and `r
 Each of these tests passed on two cores, in one or two runs.
 
 An independent tester (a model) read the change, and found it as strict. It does not cover a delayed early join.
+
+## Promise 4 in a partition
+
+`TestNodesTogetherRarelyExceedTheEstimateOfASlowLink` allowed 4 violations on 10 seeds. `TestNodesTogetherStayWithinTheEstimateOfASlowLink` allows none on those seeds and two more. The schedule of the marked `TestTwoOwnersTogetherStayWithinTheEstimate` is now a replayed finding of the search. No tester has checked this yet.

@@ -33,6 +33,20 @@ Runs over 110%, and the highest window. The rooms have 16 members on 320 kbps, w
 
 **Not kept.** Limiting a standby's first check to five requests as well gave 27 and 32 runs instead of 29 and 51, but slows the evidence for a takeover on lossy links. A reserve in the limiter itself would be strict, but stalls video where the fill gives way for nothing; it was not built.
 
-**Open.** A superseded owner takes its clients' departure for loss, and measures their paths together with its standby. Those probes exceed what the duplicates can give up if the layers fill the link. The same round finds one-way faults, so it cannot simply be skipped. `TestTwoOwnersTogetherStayWithinTheEstimate` now has that schedule.
+**What that left.** A superseded owner takes its clients' departure for loss, and measures their paths together with its standby. Those probes exceed what the duplicates can give up if the layers fill the link. The same round finds one-way faults, so it cannot simply be skipped.
 
-**Tests.** `TestNodesTogetherRarelyExceedTheEstimateOfASlowLink`, `TestStandbyRepeatsARenewedCheckOnlyWhenItsResponseIsOverdue`, and `standby-checks-exceed-the-estimate.yaml` of the search.
+**Second fix.** The probes were only one cause. On a saturated link the limiter's headroom stays at the 5 to 7 KB that video and duplicates leave, so each window is full when the other nodes' 9 KB arrive.
+A leaky bucket for the duplicates cannot know that. In one trace the old owner sent 6.6 KB of them in the 250 ms after its sender had left.
+For the same 4.5 s, sharp video, duplicates and probes now leave 9 KB more in the limiter. Audio and fallback streams do not.
+
+| Seeds 0 to 59 of both faults, 12 s | Runs over 110% | Highest window |
+|---|---|---|
+| Before | 7 | 113.8% |
+| No path round for a room with a failed standby (not kept) | 5 | 112.9% |
+| The reserve for duplicates and probes only | 1 | 111.5% |
+| **And for sharp video** | 0 | 107.1% |
+
+**Its cost.** Mean stall went from 5.5 to 6.0% in the partition, and stayed at 3.0% with `isolate-peers`. No run missed promise 3. [Another entry](playout-delay-oscillates.md) has the peak and the presenters.
+Each node still has its own limiter, so this is a margin and no proof.
+
+**Tests.** `TestNodesTogetherStayWithinTheEstimateOfASlowLink`, `TestStandbyRepeatsARenewedCheckOnlyWhenItsResponseIsOverdue`, `standby-checks-exceed-the-estimate.yaml` and `path-probes-exceed-the-estimate.yaml` of the search.

@@ -127,11 +127,24 @@ func (d *downlink) handleTick(now eventloop.Time) {
 func (d *downlink) pollProbe(now eventloop.Time) {
 	r := d.receiver
 	if r.IsConnected && !r.engine.HasNoInput(now) && d.Probe.ID == 0 && len(r.view.slots) > 0 && d.Estimate < r.engine.ReceiverLimit &&
-		(d.Pacer.GetBacklog(now) <= maxProbeBacklog || d.isStarved()) && now >= d.upgradeTime.Add(-takeoverUpgradeDelay/2) && d.HasHeadroom(now, min(d.Estimate.GetBytes(60*time.Millisecond), 10_000), transmit.AudioReserve) {
+		(d.Pacer.GetBacklog(now) <= maxProbeBacklog || d.isStarved()) && now >= d.upgradeTime.Add(-takeoverUpgradeDelay/2) && d.hasOptionalHeadroom(now, min(d.Estimate.GetBytes(60*time.Millisecond), 10_000)) {
 		if probe, isDue := d.Estimator.PollProbe(now, d.getProbeDemand()); isDue {
 			d.Probe = transmit.ActiveProbe{Probe: probe}
 		}
 	}
+}
+
+// getForeignReserve returns the limiter's bytes that sharp video, duplicates and probes leave to other nodes.
+func (d *downlink) getForeignReserve() int {
+	if d.ForeignBitrate == 0 {
+		return 0
+	}
+	return takeoverBytes
+}
+
+// hasOptionalHeadroom reports whether the limiter has size bytes for a duplicate or a probe.
+func (d *downlink) hasOptionalHeadroom(now eventloop.Time, size int) bool {
+	return d.HasHeadroom(now, size, transmit.AudioReserve+d.getForeignReserve())
 }
 
 // getQueueTime returns how long a new frame would wait behind those already accepted.

@@ -81,7 +81,7 @@ func (d *downlink) sendRedundancy(now eventloop.Time) eventloop.Time {
 	if backlog := d.Fill.GetBacklog(now); backlog > 0 {
 		return now.Add(backlog)
 	}
-	if !d.IsSilent(now) && d.HasHeadroom(now, 2*probeRoom, transmit.AudioReserve) {
+	if !d.IsSilent(now) && d.hasOptionalHeadroom(now, 2*probeRoom) {
 		if sequence, f := d.findRedundancy(now, redundancyDelay); f != nil {
 			d.sendCopy(now, sequence, f)
 			return now
@@ -132,7 +132,7 @@ func (d *downlink) planDuplicate(now eventloop.Time, transportSequence uint16) {
 
 // hasRoomForDuplicate reports whether a duplicate can leave without delaying other packets for long.
 func (d *downlink) hasRoomForDuplicate(now eventloop.Time) bool {
-	return d.GetBacklog(now) < maxDuplicateQueue && d.HasHeadroom(now, 2*probeRoom, transmit.AudioReserve)
+	return d.GetBacklog(now) < maxDuplicateQueue && d.hasOptionalHeadroom(now, 2*probeRoom)
 }
 
 // sendProbePacket fills a train with duplicates, and with padding if there are none.

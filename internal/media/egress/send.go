@@ -151,7 +151,7 @@ func (d *downlink) getRequiredHeadroom(isFallback bool) int {
 	case isFallback:
 		return transmit.AudioReserve
 	default:
-		return transmit.MaxPacketSize + transmit.AudioReserve + fallbackReserve
+		return transmit.MaxPacketSize + transmit.AudioReserve + fallbackReserve + d.getForeignReserve()
 	}
 }
 

@@ -39,10 +39,6 @@ func TestTakeoverDuringALossOfTheStoreCausesNoGap(t *testing.T) {
 	}
 }
 
-func TestTwoOwnersTogetherStayWithinTheEstimate(t *testing.T) {
-	checkOpenFindings(t, "testdata/open-bitrate")
-}
-
 func TestOpenFindingsConverge(t *testing.T) {
 	checkOpenFindings(t, "testdata/open-convergence")
 }

@@ -43,23 +43,19 @@ faults: [{at: 12s, action: %s, target: "sfu:busiest"}]}`, seed, action), Options
 }
 
 // The checks, beacons and probes of the other nodes are a large share of such a link.
-func TestNodesTogetherRarelyExceedTheEstimateOfASlowLink(t *testing.T) {
-	const seedCount, maxFailureCount = 10, 4
+func TestNodesTogetherStayWithinTheEstimateOfASlowLink(t *testing.T) {
 	for _, fault := range []string{`action: isolate-peers, target: "sfu:busiest"`, `action: partition, target: "zone:random"`} {
 		t.Run(fault, func(t *testing.T) {
 			t.Parallel()
-			failureCount := 0
-			for seed := range seedCount {
+			for _, seed := range []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 37, 53} {
 				run := runScenario(t, fmt.Sprintf(`{seed: %d, duration: 11s, cluster: {sfu_nodes: 5, zones: 2},
 links: {slow: {rtt: [100ms, 200ms], loss: [1%%, 3%%], down: {rate: 320kbps}, up: {rate: 500kbps}}},
 rooms: [{count: 4, size: 4, cameras: 2, screen_shares: 1, links: slow, join: {over: 1s}}], faults: [{at: 7s, %s}]}`, seed, fault), Options{})
 				verdict := run.Check()
-				if run.CheckTotalBitrate(verdict); len(verdict.Listed[checker.PromiseBitrate]) > 0 {
-					failureCount++
+				run.CheckTotalBitrate(verdict)
+				for _, violation := range verdict.Listed[checker.PromiseBitrate] {
+					t.Errorf("seed %d: %v", seed, violation)
 				}
-			}
-			if failureCount > maxFailureCount {
-				t.Errorf("expected at most %d of %d runs to break promise 4, actual %d", maxFailureCount, seedCount, failureCount)
 			}
 		})
 	}
