@@ -10,4 +10,5 @@
 
 **Test.** Only that browser test. Three attempts in virtual time did not separate the old rule from the new.
 
-**What remains.** One of them showed another way to 3.2 s, with and without the fix: the downlink falls to 100 kbps for 0.3 to 0.9 s at the takeover of both the sender and the receiver. Neither the rest nor the upgrade backoff causes that. It is not traced.
+**What remains.** One of them showed another way to 3.2 s, with and without the fix: the downlink falls to 100 kbps for 0.3 to 0.9 s at the takeover of both the sender and the receiver. Neither the rest nor the upgrade backoff causes that. In three traces the sharp stream's keyframe arrived in the collapse and was dropped. The tile had its target again by 0.7 s, and then waited until 3.2 s for a keyframe, which fits the limit of 3 requests in 3 s.
+It shows its fallback stream meanwhile. Only a fourth request, or a replay of sharp frames that are older than the shown picture, would end that wait.

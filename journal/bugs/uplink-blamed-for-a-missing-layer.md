@@ -8,4 +8,4 @@
 
 **Open.** A camera of at most 360p looks like a larger one whose next layer does not fit.
 
-**Test.** `TestUplinkIsNotBlamedForALayerThatTheCameraLacks`.
+**Tests.** `TestUplinkIsNotBlamedForALayerThatTheCameraLacks`, `TestTopLayerIsPossibleOnlyAboveAMiddleLayerOfAtMost360p`.

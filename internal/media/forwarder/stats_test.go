@@ -67,18 +67,16 @@ func TestStatsTellASlowViewerFromASlowSender(t *testing.T) {
 func TestUplinkIsNotBlamedForALayerThatTheCameraLacks(t *testing.T) {
 	for name, test := range map[string]struct {
 		layers    []uplink.Layer
-		rate      bwe.Bitrate
 		isLimited bool
-	}{
-		"one layer":    {cameraLayers[:1], 900 * bwe.Kbps, false},
-		"480p":         {[]uplink.Layer{{Width: 320, Height: 240, MaxBitrate: 120 * bwe.Kbps}, {Width: 640, Height: 480, MaxBitrate: 1200 * bwe.Kbps}}, 1300 * bwe.Kbps, false},
-		"three layers": {cameraLayers, 1200 * bwe.Kbps, true},
-	} {
+	}{"one layer": {cameraLayers[:1], false}, "three layers": {cameraLayers, true}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			sender, receiver := startCustomLayerCall(t, protocol.SourceCamera, test.layers, newLink(test.rate, 0.1))
+			// The slow start activates the steering, and keeps the top layer off.
+			up := newLink(200*bwe.Kbps, 0)
+			up.Rate = append(up.Rate, scenario.RateStep{At: 2 * time.Second, Rate: 1400 * bwe.Kbps})
+			sender, receiver := startCustomLayerCall(t, protocol.SourceCamera, test.layers, up)
 			receiver.participant.TakeSample(quality.TransportUDP)
-			receiver.collectPictures(10 * time.Second)
+			receiver.collectPictures(5 * time.Second)
 			sample, _ := receiver.participant.TakeSample(quality.TransportUDP)
 			if actual := sender.participant.GetStats().IsUplinkLimited; actual != test.isLimited || !test.isLimited && sample.ReducedTime > 0 {
 				t.Errorf("expected IsUplinkLimited %t, actual %t with a ReducedTime of %d ms", test.isLimited, actual, sample.ReducedTime)
