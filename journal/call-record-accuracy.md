@@ -38,6 +38,25 @@ Counting resends only without FEC gained at most 1.4 points on the first two lin
 
 On the first link with three members, 12 seeds read 74 to 79% of the checker's figure, and 51 to 61% before. `TestRecordedStallIncludesFramesThatAreRepairedLate` holds that. The marked test now has three members and three seeds, because two members came within 10% on its seed alone. Browsers' NACKs were not compared.
 
+### A third attempt, partly kept
+
+The errors had both signs. The node judged a tile's newest frame every 100 ms, by the slack at that moment, so a frame that had left just in time read as late. That hid a part of what it missed on lossy links.
+
+Mean stall in percent, for 3 rooms of 3 on seeds 1 to 3:
+
+| | 260 ms, 20% in bursts of 4 | 300 ms, 15% in bursts of 6 | 240 ms, 10% in bursts of 2 | 160 ms, 20% in bursts of 3 | Swinging, 5% |
+|---|---|---|---|---|---|
+| Checker | 24.4 | 24.8 | 2.9 | 5.1 | 0.07 |
+| Before | 18.7 | 20.3 | 2.8 | 6.4 | 0.87 |
+| A: each frame is judged as it leaves | 18.9 | 20.8 | 2.8 | 4.2 | 0.49 |
+| A, and the acknowledged copy dates the end of a late period | 22.4 | 23.6 | 4.5 | 4.7 | 0.50 |
+| A, and a stream that is sent late counts beside one that is repaired late | 21.5 | 23.1 | 3.4 | 5.3 | 1.06 |
+| A with both | 25.1 | 26.2 | 5.3 | 5.9 | 1.07 |
+| **A, and a late period ends a whole frame interval later, not half** | 20.5 | 21.7 | 3.1 | 4.6 | 0.48 |
+
+The variants that reach the checker's figure on the first link overstate the third by over half, or the last by a point. The probable reason is that a client also requests packets whose frames its parity has restored.
+The last margin was chosen by these figures. It costs one computation of the slack for each sent frame.
+
 ## Round trip
 
 `rttMs` includes the client's wait before it sends feedback: 33 to 36 ms on a path of 10 ms with audio only, 51 to 56 on one of 40, and 253 to 255 on one of 240, which then reads as `distance`. The estimator's minimum would omit the uplink's queue, so the figure stays, and the docs say so.

@@ -10,4 +10,6 @@
 
 **Open.** The synthetic sender models a browser and keeps libwebrtc's backoff, so that test keeps its marker. Chromium itself [stops sending after 8 s](downlink-outage-silences-sender.md).
 
+Nothing that the node sends reaches such a client, and Chromium stops because its ICE pair is no longer writable, which no page can override. A floor in the offer (`x-google-min-bitrate`) would help only the model, so it was not built.
+
 **Test.** `TestGoCameraIsSeenThroughALongOutageOfOnlyItsDownlink`.

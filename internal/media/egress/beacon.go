@@ -20,6 +20,8 @@ type tileProgress struct {
 	previousTime eventloop.Time
 	// IsKeyframe is that of the frame at sentTime.
 	isKeyframe bool
+	// timelyStart and timelyEnd bound the capture times of the frames that have left in time since the latest sample, or are 0.
+	timelyStart, timelyEnd eventloop.Time
 	// lateStart and lateEnd bound the capture times of the latest frames that were sent in time, and awaited a repair for too long.
 	lateStart, lateEnd eventloop.Time
 }

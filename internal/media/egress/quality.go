@@ -1,6 +1,7 @@
 package egress
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/curvato/steadycall/internal/media/quality"
@@ -9,12 +10,8 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-const (
-	// sendTimeMargin is the usual time between the departure of a tile's newest frame and its observation.
-	sendTimeMargin = 30 * time.Millisecond
-	// tileStartTime covers the first keyframe of a new tile, and of each tile after a takeover.
-	tileStartTime = 2 * time.Second
-)
+// tileStartTime covers the first keyframe of a new tile, and of each tile after a takeover.
+const tileStartTime = 2 * time.Second
 
 var pauseCauses = map[protocol.PauseReason]quality.Cause{
 	protocol.PauseDownlink: quality.CauseDownlink, protocol.PauseSender: quality.CauseSender,
@@ -23,8 +20,6 @@ var pauseCauses = map[protocol.PauseReason]quality.Cause{
 
 // SampleTiles adds the elapsed time of each camera tile to sample. A still screen sends no frames, so screens do not count.
 func (r *Receiver) SampleTiles(sample *quality.Sample, now eventloop.Time, elapsed time.Duration) {
-	// A frame is timely if it was captured at deadlineTime or later, and the client still acknowledges packets.
-	deadlineTime := now.Add(-r.downlink.GetSlack(now, now) - sendTimeMargin)
 	for _, t := range r.view.tiles {
 		if t.track.IsScreen() || t.paused != "" && !t.track.IsPublished() {
 			if t.meter = (quality.TileMeter{}); !t.track.IsScreen() && t.track.Sender == nil {
@@ -32,16 +27,9 @@ func (r *Receiver) SampleTiles(sample *quality.Sample, now eventloop.Time, elaps
 			}
 			continue
 		}
-		state, progress := quality.TileState{SenderID: t.track.ID.MemberID, IsPaused: t.paused != ""}, &t.progress
-		if t.fallback != nil && t.fallback.progress.sentTime > progress.sentTime {
-			progress = &t.fallback.progress
-		}
-		gapTime := t.meter.GetGapTime()
-		if !state.IsPaused && progress.sentTime > max(gapTime, deadlineTime) && !r.Presence.IsFeedbackOverdue() {
-			state.FirstTime, state.LastTime = progress.sentTime, progress.sentTime
-			if progress.previousTime > gapTime {
-				state.FirstTime = progress.previousTime
-			}
+		state := quality.TileState{SenderID: t.track.ID.MemberID, IsPaused: t.paused != ""}
+		if first, last := t.takeTimelyFrames(); last != 0 && !state.IsPaused && !r.Presence.IsFeedbackOverdue() {
+			state.FirstTime, state.LastTime = first, last
 		} else {
 			state.Cause = t.findStallCause(now)
 		}
@@ -53,6 +41,28 @@ func (r *Receiver) SampleTiles(sample *quality.Sample, now eventloop.Time, elaps
 			t.sampleReduction(sample, now, elapsed)
 		}
 	}
+}
+
+// recordTimelyFrame takes a frame whose last packet has left in time for its deadline.
+func (p *tileProgress) recordTimelyFrame(captureTime eventloop.Time) {
+	p.timelyStart, p.timelyEnd = cmp.Or(p.timelyStart, captureTime), max(p.timelyEnd, captureTime)
+}
+
+// takeTimelyFrames returns the capture times of the first and last timely frame of both streams since the previous call.
+// last is 0 unless a frame has advanced the picture.
+func (t *tile) takeTimelyFrames() (first, last eventloop.Time) {
+	first = eventloop.Never
+	for _, stream := range [...]*tile{t, t.fallback} {
+		if stream == nil {
+			continue
+		}
+		p := &stream.progress
+		if p.timelyEnd > t.meter.GetGapTime() {
+			first, last = min(first, p.timelyStart), max(last, p.timelyEnd)
+		}
+		p.timelyStart, p.timelyEnd = 0, 0
+	}
+	return first, last
 }
 
 // recordMissingPacket takes a NACK, which unlike feedback proves that no parity has replaced the packet.
@@ -83,7 +93,7 @@ func (t *tile) getLatePeriod() (start, end eventloop.Time) {
 	if end == eventloop.Never {
 		return 0, 0
 	}
-	return start.Add(-fallbackInterval), end.Add(fallbackInterval / 2)
+	return start.Add(-fallbackInterval), end.Add(fallbackInterval)
 }
 
 // sampleReduction counts a playing tile that is below its largest layer because of its sender's uplink.

@@ -133,6 +133,9 @@ func (d *downlink) sendMedia(now eventloop.Time, t *tile, f *frames.Frame) {
 		d.planDuplicate(now, sequence)
 	}
 	if t.advancePacket(now, f); t.packetIndex == 0 {
+		if d.GetSlack(now, f.CaptureTime) >= 0 {
+			t.progress.recordTimelyFrame(f.CaptureTime)
+		}
 		d.SendProtection(now, &slot.VideoStream)
 	}
 }

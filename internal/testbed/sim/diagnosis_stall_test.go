@@ -11,11 +11,15 @@ import (
 	"github.com/curvato/steadycall/protocol"
 )
 
-// measureLossyDistantStall returns the mean videoStall of the call records, and the checker's.
 func measureLossyDistantStall(t *testing.T, seed int) (actual, expected float64) {
+	return measureRecordedStall(t, seed, `{rtt: 260ms, loss: 20%, burst_length: 4, down: {rate: 2Mbps}, up: {rate: 2Mbps}}`)
+}
+
+// measureRecordedStall returns the mean videoStall of the call records, and the checker's.
+func measureRecordedStall(t *testing.T, seed int, link string) (actual, expected float64) {
 	s, err := newSimulation(buildPlan(t, fmt.Sprintf(`{seed: %d, duration: 61s, cluster: {sfu_nodes: 1},
-links: {lossy: {rtt: 260ms, loss: 20%%, burst_length: 4, down: {rate: 2Mbps}, up: {rate: 2Mbps}}},
-rooms: [{count: 3, size: 3, links: {lossy: 1}, join: {over: 1s}}]}`, seed)), Options{})
+links: {lossy: %s},
+rooms: [{count: 3, size: 3, links: {lossy: 1}, join: {over: 1s}}]}`, seed, link)), Options{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -40,6 +44,13 @@ func TestRecordedStallIncludesFramesThatAreRepairedLate(t *testing.T) {
 	t.Parallel()
 	actual, expected := measureLossyDistantStall(t, 1)
 	expectFigure(t, "videoStall", &actual, expected, expected/3)
+}
+
+func TestRecordedStallOmitsFramesThatLeaveJustInTime(t *testing.T) {
+	t.Parallel()
+	const swingingLink = `{rtt: 100ms, loss: 5%, burst_length: 2, down: ` + swingingRate + `, up: ` + swingingRate + `}`
+	actual, expected := measureRecordedStall(t, 3, swingingLink)
+	expectFigure(t, "videoStall", &actual, expected, 0.0075)
 }
 
 func TestRecordedStallMatchesTheCheckersOnALossyDistantLink(t *testing.T) {
