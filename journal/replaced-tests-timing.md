@@ -17,4 +17,4 @@ An independent tester (a model) read the change, and found it as strict. It does
 
 ## Promise 4 in a partition
 
-`TestNodesTogetherRarelyExceedTheEstimateOfASlowLink` allowed 4 violations on 10 seeds. `TestNodesTogetherStayWithinTheEstimateOfASlowLink` allows none on those seeds and two more. The schedule of the marked `TestTwoOwnersTogetherStayWithinTheEstimate` is now a replayed finding of the search. No tester has checked this yet.
+`TestNodesTogetherRarelyExceedTheEstimateOfASlowLink` allowed 4 violations on 10 seeds. `TestNodesTogetherStayWithinTheEstimateOfASlowLink` allows none on those seeds and two more. The schedule of the marked `TestTwoOwnersTogetherStayWithinTheEstimate` is now a replayed finding of the search, and lasts 23 s instead of 14, since that also checks convergence 12 s after the fault. No tester has checked this yet.

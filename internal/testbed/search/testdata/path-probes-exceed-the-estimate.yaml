@@ -1,6 +1,6 @@
-# In a partition, the path probes of the previous owner and its standby take a slow link over 110% of the estimate.
+# In a partition, the path probes of the previous owner and its standby took a slow link over 110% of the estimate.
 seed: 2
-duration: 14s
+duration: 23s
 cluster: {sfu_nodes: 5, zones: 2}
 links:
   slow: {rtt: [100ms, 200ms], loss: [1%, 3%], down: {rate: 320kbps}, up: {rate: 500kbps}}
