@@ -26,6 +26,8 @@ The resumes were already in flight when the store returned, and a claim needs a 
 | Every resume is confirmed | 1.4 s | 1.2 s |
 
 The model's store has no queue, so these figures show the order, and not the gain on a saturated store.
+[The second run](full-size-run.md#the-second-run) preceded this change, and had 5,816 claims beside 25,000 resumes and 8,000 changes of standbys. In the model, a write has 1.2 to 2 KB, and the claims are an eighth of the bytes.
+If the link to the distant member was the limit, which is not shown, the claims would now take the first part of that time. The resumes and new standbys would take as long as before.
 
 | Not built | Why |
 |---|---|

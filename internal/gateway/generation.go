@@ -90,7 +90,7 @@ type GenerationStatus struct {
 	// ID is empty between a loss and the start of the next generation, and until a restart of the store is verified.
 	ID     string `json:"id"`
 	IsOpen bool   `json:"open"`
-	// Wait says why the generation is not open, and which command ends that.
+	// Wait says why joins wait, and what ends that.
 	Wait string `json:"wait,omitempty"`
 	// NeedsOperator means that no process knows every earlier node.
 	NeedsOperator bool `json:"needsOperator"`
@@ -99,6 +99,8 @@ type GenerationStatus struct {
 	LostNodes    []NodeIdentity `json:"lostNodes"`
 	// MinIssueTime is zero unless the generation refuses earlier access tokens.
 	MinIssueTime time.Time `json:"minIssueTime,omitzero"`
+	// AcceptsUndatedTokens exempts those without an issue time from MinIssueTime, as a first installation does.
+	AcceptsUndatedTokens bool `json:"acceptsUndated,omitzero"`
 }
 
 // GetGeneration reads the store's generation.
@@ -120,7 +122,7 @@ func (g *Gateway) getGenerationStatus() GenerationStatus {
 	// The gateway reads the registry after it has written its own copy, which may be whole.
 	_, hasReadRegistry := g.store.ListWaitRecords()
 	status := GenerationStatus{
-		IsOpen: !g.store.IsRecovering(), Wait: g.store.DescribeWait(),
+		IsOpen: !g.store.IsRecovering(), Wait: cmp.Or(g.store.DescribeWait(), g.store.DescribeSurvivorWait()),
 		NeedsOperator: record.IsWaiting && !record.HasRegistry && hasReadRegistry,
 		MissingNodes:  []NodeIdentity{}, LostNodes: append([]NodeIdentity{}, g.listUnretiredLostNodes()...),
 	}
@@ -129,6 +131,7 @@ func (g *Gateway) getGenerationStatus() GenerationStatus {
 	}
 	if status.IsOpen && record.MinIssueMillis != 0 {
 		status.MinIssueTime = time.UnixMilli(record.MinIssueMillis).UTC()
+		status.AcceptsUndatedTokens = record.CheckToken(protocol.TokenPeriod{}) == nil
 	}
 	for _, node := range g.store.ListMissingNodes() {
 		status.MissingNodes = append(status.MissingNodes, newNodeIdentity(node))

@@ -117,6 +117,10 @@ func (g *Gateway) openWaitingLinks() {
 
 func (g *Gateway) checkLinks() {
 	g.dialCount = 0
+	if g.store.IsRecovering() {
+		// A drained node may be the only process that knows an earlier revision of the store.
+		g.dialInactiveNodes()
+	}
 	g.openWaitingLinks()
 	g.checkIsolation()
 	g.sendAlerts()

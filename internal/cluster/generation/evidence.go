@@ -12,6 +12,16 @@ import (
 // store looks like one until a node with their rooms finds it. Config.ExpectsData needs no such time.
 const survivorWait = 30 * time.Second
 
+// DescribeSurvivorWait tells an operator why an open generation creates no room, or is empty.
+func (g *Guard) DescribeSurvivorWait() string {
+	endTime := time.UnixMilli(g.openRecord.SurvivorWaitMillis)
+	if !g.config.Loop.GetWallTime().ToStandard().Before(endTime) {
+		return ""
+	}
+	return "The store is new, but members of earlier calls are resuming. Joins to new rooms wait until " +
+		endTime.UTC().Format(time.RFC3339) + ", in case a node returns with those calls."
+}
+
 // CheckEvidence reports whether a lookup that has read header must wait, because the store may lack the room. memberID is the
 // highest of the resuming members, or 0, and tokenGeneration is from its token. If they prove a loss, a generation starts.
 func (g *Guard) CheckEvidence(header roster.Header, memberID protocol.MemberID, tokenGeneration string) (mustWait bool) {

@@ -61,7 +61,10 @@ func (g *Guard) updateRestartWait() {
 	case g.restartWait == nil || g.restartWait.storeID != storeID:
 		w := &restartWait{storeID: storeID}
 		w.registryPoll = g.newRegistryPoll("restart-"+FormatID(storeID), func() bool { return g.restartWait == w })
-		w.isExempt, g.restartWait = w.isLostWithoutRooms, w
+		// Any running node can spare a copied store its loss, and the generation after that loss would await each one too.
+		if g.restartWait = w; !store.IsCopiedSince(g.tracker.GetRecord().StoreID, storeID) {
+			w.isExempt = w.isLostWithoutRooms
+		}
 		if reporter := g.config.Reporter; reporter != nil {
 			w.repeatUntilSuccess(func(done func(error)) {
 				// A late write must not replace the node's report to a later generation.

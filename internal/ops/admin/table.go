@@ -166,10 +166,14 @@ func WriteRetiredNodes(output io.Writer, nodes []gateway.NodeIdentity) error {
 func WriteGeneration(output io.Writer, status gateway.GenerationStatus) error {
 	text := status.Wait
 	if status.IsOpen {
-		text = fmt.Sprintf("Generation %s is open.", status.ID)
+		text = strings.TrimSpace(fmt.Sprintf("Generation %s is open. %s", status.ID, status.Wait))
 	}
 	if !status.MinIssueTime.IsZero() {
-		text += " It refuses access tokens that are undated or were issued before " + status.MinIssueTime.Format(time.RFC3339) + "."
+		condition := "are undated or were issued before"
+		if status.AcceptsUndatedTokens {
+			condition = "are dated before"
+		}
+		text += fmt.Sprintf(" It refuses access tokens that %s %s.", condition, status.MinIssueTime.Format(time.RFC3339))
 	}
 	if _, err := fmt.Fprintln(output, text); err != nil || len(status.LostNodes) == 0 {
 		return err

@@ -516,6 +516,21 @@ func TestFirstInstallationWaitsOnceAMemberOfAnUnknownGenerationResumes(t *testin
 	newcomer.OnlyGateway = h.Gateways[1]
 	newcomer.Start()
 	h.Loop.RunFor(10 * time.Second)
+	if status := readGenerationStatus(t, h.cluster); !status.IsOpen || status.Wait == "" {
+		t.Errorf("the status is %+v, expected an open generation with a Wait", status)
+	}
 	h.setHoldersReachable(true, false)
 	h.WaitUntil(5*time.Second, "the newcomer is member 4", func() bool { return newcomer.MemberID == 4 })
+}
+
+func TestGenerationStatusSaysWhetherUndatedTokensJoin(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{})
+	for _, isInitial := range []bool{true, false} {
+		if status := readGenerationStatus(t, c); status.AcceptsUndatedTokens != isInitial || status.MinIssueTime.IsZero() || status.Wait != "" {
+			t.Errorf("the status is %+v, expected a MinIssueTime, no Wait and AcceptsUndatedTokens %t", status, isInitial)
+		}
+		loseStore(c, memstore.New())
+		c.Loop.RunFor(3 * time.Second)
+	}
 }

@@ -179,6 +179,25 @@ func TestCopyThatNoProcessCanVerifyCountsAsALoss(t *testing.T) {
 	}
 }
 
+func TestCopyThatOnlyADrainedNodeCanVerifyKeepsItsGeneration(t *testing.T) {
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{})
+	c.StartRoom(room, 2)
+	expected, drained := c.ReadGeneration(), c.Nodes[0]
+	drained.Run(func() { drained.Node.Drain(func() {}) })
+	c.Loop.RunFor(10 * time.Second)
+	// The store has new addresses, and the node's first replies are late.
+	drained.IsStoreBlocked = true
+	drained.SetPaused(true)
+	copyStore(c, c.Database, slices.Concat(c.Nodes[1:], c.Gateways)...)
+	c.Loop.RunFor(500 * time.Millisecond)
+	drained.SetPaused(false)
+	c.Loop.RunFor(time.Second)
+	if actual := c.ReadGeneration(); actual.ID != expected.ID || actual.RestartRevision != 0 {
+		t.Fatalf("the generation is %+v, expected %s with a verified restart", actual, expected.ID)
+	}
+}
+
 func TestCopyThatARunningProcessVerifiesKeepsItsGeneration(t *testing.T) {
 	t.Parallel()
 	c := controltest.New(t, controltest.Options{})
