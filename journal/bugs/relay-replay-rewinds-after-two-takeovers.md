@@ -11,6 +11,6 @@ and its new owner had first subscribed to the sender's previous one. Its own pre
 
 **Cost.** In 60 runs of such a partition, the mean of each run's longest video gap rose from 1,115 to 1,155 ms.
 
-**Not fixed.** The second takeover came just as the partition ended, from an owner that was healthy. That was not traced.
+The second takeover came just as the partition ended, [from an owner that was healthy](healed-partition-takes-sections.md).
 
 **Test.** `TestTakeoversOfBothSectionsRewindNoTile`.

@@ -279,3 +279,23 @@ func TestRegionThatIsCutOffJustAfterALateReplyTakesNoSection(t *testing.T) {
 		}
 	}
 }
+
+func TestGatheredSectionKeepsAFirstStandbyThatReachesTheOthers(t *testing.T) {
+	t.Parallel()
+	c, clients := startSpanningCall(t, "eu", "us")
+	for _, node := range c.ListRegionProcesses("us") {
+		node.RelayBlockedSources = c.ListRegionProcesses("eu")
+	}
+	c.WaitUntil(7*time.Second, "all sections exchange media", func() bool { return canAllRelay(clients) })
+	c.Loop.RunFor(10 * time.Second)
+	for step := range 240 {
+		c.Loop.RunFor(250 * time.Millisecond)
+		for _, owner := range c.Nodes {
+			for _, status := range owner.Node.GetStatus().OwnedRooms {
+				if index := slices.IndexFunc(c.Nodes, func(node *process) bool { return node.Address == status.StandbyAddress }); index < 0 || !owner.CanRelay(c.Nodes[index]) {
+					t.Fatalf("step %d: expected a first standby of section %d in %s, actual %q", step, status.Section, owner.Region, status.StandbyAddress)
+				}
+			}
+		}
+	}
+}

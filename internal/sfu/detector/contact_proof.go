@@ -1,6 +1,9 @@
 package detector
 
-import "cmp"
+import (
+	"cmp"
+	"time"
+)
 
 // In a partition the witnesses of this node's zone have lost the owner too, while its clients have not, and a
 // takeover would split the room. So a silence counts only once this node is known to reach the rest of the cluster.
@@ -33,7 +36,12 @@ func (w *OwnerWatch) hasContactProof() bool {
 		return false
 	}
 	return w.proofTime.Sub(w.doubtTime) <= MaxProofDelay+c.Monitor.GetMaxRoundTrip() ||
-		c.Loop.Now().Sub(w.proofTime) >= min(w.proofTime.Sub(w.answeredTime)+backoffMargin, MaxBackoffPeriod)
+		c.Loop.Now().Sub(w.proofTime) >= getBackoffDelay(w.proofTime.Sub(w.answeredTime))
+}
+
+// getBackoffDelay returns how long after a partition of duration a connection may stay silent.
+func getBackoffDelay(duration time.Duration) time.Duration {
+	return min(duration+backoffMargin, MaxBackoffPeriod)
 }
 
 // mayBeCutOff reports whether a partition around this node's zone could explain the owner's silence. Of two zones,

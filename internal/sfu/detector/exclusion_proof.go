@@ -34,6 +34,21 @@ func (w *OwnerWatch) hasExclusionProof() bool {
 		})
 }
 
+// advanceRegionalProof reports whether this node may take a section from a silent region. If its own region was cut off, the
+// first proof only shows that the partition has ended, and the owner's connection can recover later.
+func (w *OwnerWatch) advanceRegionalProof() (hasProof bool) {
+	now := w.cluster.Loop.Now()
+	if w.requestExclusionProof(); w.hasExclusionProof() {
+		return now >= w.backoffEndTime
+	}
+	if w.cluster.isRegionCutOff() {
+		if w.isolationTime = cmp.Or(w.isolationTime, now); now.Sub(w.isolationTime) >= MaxProofDelay {
+			w.backoffEndTime = now.Add(getBackoffDelay(now.Sub(w.peer.AnsweredTime)))
+		}
+	}
+	return false
+}
+
 // advanceExpiredGrant keeps the replica of a room that has waited for a proof, since it holds the room's data
 // messages. The node takes over once the store shows that the owner has not revoked the grant,
 // unless the owner answers it or a witness within reconnectionTimeout of the store's return.

@@ -66,6 +66,9 @@ type OwnerWatch struct {
 	// doubtTime is when such a proof was first needed in the present silence, and proofTime when it first held, or 0.
 	// The silence began after answeredTime, and lasts while replies that waited in a partition arrive.
 	doubtTime, proofTime, answeredTime eventloop.Time
+	// isolationTime is when this node's region was first found cut off in the present silence, or 0. Until
+	// backoffEndTime, the owner's replies may then still wait for a retransmission.
+	isolationTime, backoffEndTime eventloop.Time
 	// storeRequestTime is that of the read in flight, if isReadingStore.
 	storeRequestTime eventloop.Time
 	isReadingStore   bool
@@ -129,7 +132,7 @@ func (w *OwnerWatch) Advance(store StoreState) iter.Seq2[mediaplane.RoomKey, Ver
 func (w *OwnerWatch) collectEvidence() ownerEvidence {
 	isSuspected := w.peer.IsDown(InquiryDelay)
 	if !isSuspected {
-		w.doubtTime, w.suspicionTime = 0, 0
+		w.doubtTime, w.suspicionTime, w.isolationTime = 0, 0, 0
 	}
 	if isSuspected && w.cluster.Loop.Now().Sub(w.inquiryTime) >= inquiryInterval {
 		w.askWitnesses()

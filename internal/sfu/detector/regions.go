@@ -60,6 +60,21 @@ func (c *Cluster) IsRegionSilent(region string) bool {
 	return len(peers) > 0 && !slices.ContainsFunc(peers, func(peer *liveness.Peer) bool { return peer.IsUp(InquiryDelay) })
 }
 
+// isRegionCutOff reports whether there are several other regions, and none answers. With only one, a late reply of the store may
+// follow its election.
+func (c *Cluster) isRegionCutOff() bool {
+	regions := map[string]bool{}
+	for _, peer := range c.Monitor.ListPeers() {
+		if region := c.getRegion(peer.Address); region != c.Region {
+			if !c.hasRegionStoppedAnswering(peer) {
+				return false
+			}
+			regions[region] = true
+		}
+	}
+	return len(regions) > 1
+}
+
 // hasRegionStoppedAnswering reports whether peer is in another region, where a reply is overdue and no later heartbeat
 // has one. Its earlier replies then do not show that this node still reaches it.
 func (c *Cluster) hasRegionStoppedAnswering(peer *liveness.Peer) bool {

@@ -82,8 +82,7 @@ func (r *Replica) advance(evidence ownerEvidence, store StoreState) Verdict {
 		// If a node of its region answers, so will a witness there, and the first standby must have its turn.
 		// After a partition, the owner's grant can arrive while this node's heartbeats still wait for a retransmission.
 		if hasFailed = r.isSpanning && peer.AnsweredTime >= r.openTime && w.cluster.IsRegionSilent(w.getRegion()); hasFailed {
-			w.requestExclusionProof()
-			hasFailed = w.hasExclusionProof()
+			hasFailed = w.advanceRegionalProof()
 		}
 	}
 	if hasFailed && !isCertain && !isReported && peer.GetDelay() < unreachableClientsTimeout {

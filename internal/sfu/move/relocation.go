@@ -112,8 +112,9 @@ func (r *Room) advanceRelocation() {
 	case link.IsRetiring() || r.Standbys.IsAppointing():
 		return
 	case r.Standbys.GetReplaceableLink() == link && !p.Store.HasRecentlyFailed() && !p.IsRecovering():
+		// A first standby that does not reach the other sections would get no move, and would split the call in a takeover.
 		destination := r.chooseDestination(search)
-		if destination != nil && (r.Standbys.ReplaceFirstStandby(link, destination) || p.Peers.IsProbing(destination.Address)) {
+		if destination != nil && (!r.TestDestination(destination.Address) || r.Standbys.ReplaceFirstStandby(link, destination) || p.Peers.IsProbing(destination.Address)) {
 			return
 		}
 	}

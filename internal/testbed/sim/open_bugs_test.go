@@ -227,10 +227,10 @@ rooms: [{count: 4, size: 4, cameras: 0, spanning: %s, links: good, join: {over: 
 
 func TestBriefPartitionBetweenRegionsMovesNoRoom(t *testing.T) {
 	runOpenBug(t, openBug{
-		reason: "a far standby that was cut off takes a section of a healthy owner as the partition ends",
+		reason: "a partition that ends as the suspicion begins leaves no sign that the far standby was cut off",
 		scenario: `duration: 9s, links: {good: ` + goodLink + `}, ` + regionalCluster + `,
 rooms: [{count: 4, size: 4, cameras: 0, spanning: 100%%, links: good, join: {over: 1s}}], faults: [{at: 6s, action: isolate-peers, target: "region:eu", recover_after: %s}]`,
-		control: "100ms", trigger: "700ms",
+		control: "100ms", trigger: "500ms",
 		check: func(t *testing.T, run *checker.Run) {
 			checkRange(t, "needless takeovers", float64(report.Build(run, report.Driver{Name: "sim"}).Failover.NeedlessTakeovers), 0, 0)
 		},

@@ -33,6 +33,19 @@ func TestPartitionBetweenRegionsMovesOnlySectionsThatAreCutOff(t *testing.T) {
 	}
 }
 
+func TestRegionThatWasCutOffTakesNoSectionAsThePartitionEnds(t *testing.T) {
+	t.Parallel()
+	for seed, duration := range []string{"700ms", "700ms", "1s"} {
+		run, err := Run(t.Context(), buildPlan(t, fmt.Sprintf(`{seed: %d, duration: 9s, links: {good: `+goodLink+`}, `+regionalCluster+`,
+rooms: [{count: 4, size: 4, cameras: 0, spanning: 100%%, links: good, join: {over: 1s}}],
+faults: [{at: 6s, action: isolate-peers, target: "region:eu", recover_after: %s}]}`, seed, duration)), Options{ThreadCount: 1})
+		if err != nil {
+			t.Fatal(err)
+		}
+		checkRange(t, "needless takeovers", float64(report.Build(run, report.Driver{Name: "sim"}).Failover.NeedlessTakeovers), 0, 0)
+	}
+}
+
 func TestJoinsAcrossRegionsCauseNoRejoin(t *testing.T) {
 	t.Parallel()
 	verdict, _ := runHealthyScenario(t, `{duration: 18s, links: {good: `+goodLink+`},
