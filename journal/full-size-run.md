@@ -62,7 +62,7 @@ These come from `controltest` with 24 nodes, 4,440 members and 720 rooms, in whi
 Overflowing at 60% of 220 a worker would give about 296 and 250, by arithmetic, and an even split 282. So no placement would have fitted those machines, and it was not built. The next run must set `sfu.max_participants` to what its machines carry.
 
 `TestFaultsDoNotSpreadAmongNodesWithLimitedCPU` failed on 3 of 16 other seeds, each time by 3 to 5 new sessions and with no takeover from a healthy node. The hung owner has the longer timeout of 450 ms, and a saturated standby then needs about 0.35 s for its promotions; once the second standby overtook it.
-That exceeds the 700 ms after which the scripted clients ask for a new session. The model runs promotions on the control loop, and its clients never keep their session, unlike the SDKs. So no fault spreads, but the test depended on its seed until [the model was corrected](replaced-tests-easings.md).
+That exceeds the 700 ms after which the scripted clients ask for a new session. The model runs promotions on the control loop, and its clients never keep their session, unlike the SDKs. So no fault spreads, but the test depends on its seed. [A correction of the model](replaced-tests-easings.md) lowered that to 1 in 57.
 
 `TestFaultDuringASurgeDoesNotSpread` has the five faults of [the earlier trial](optional-changes.md#63-nodes-in-controltest) on 9 nodes, and `-surge-nodes 21` gives 63. A region that returns without a restart counts as unreliable for 2 minutes, so its calls return only then, and not within 60 s.
 

@@ -13,9 +13,12 @@ A real node posts `PromoteRoom` to the worker's thread at once, and that thread 
 |---|---|
 | Give the scripted clients the SDKs' 900 ms, and let them keep their session | Rejected: it changes the test's limit. |
 | Move the promotion's cost to the workers | Rejected: it would also give a saturated node more CPU. |
-| **Start the media after the promotion's own cost** | Seeds 0 to 32 pass. |
+| **Start the media after the promotion's own cost** | Chosen. Of seeds 0 to 56, only 33 fails. |
 
-**What remains.** The longest gap was 510 to 700 ms on 31 of those seeds. On seeds 1 and 4 it was 0.88 and 1.01 s, because a saturated standby noticed the failure only after 0.76 and 0.93 s. No session was replaced there. So a further seed may still fail.
+**What remains.** The longest gap was 510 to 700 ms on 31 of seeds 0 to 32. On seeds 1 and 4 it was 0.88 and 1.01 s, because a saturated standby noticed the failure only after 0.76 and 0.93 s. No session was replaced there.
+
+**The test still depends on its seed,** at 1 in 57 instead of 3 in 16. On seed 33 the first standby promotes three rooms only after 671 ms, and their media returns after 720 ms. That is within promise 3, and beyond the scripted clients' 700 ms.
+Its evidence probably waits in the control loop's backlog, since only heartbeats, queries and window probes are urgent. Making a witness's reply urgent was not tried: it would reorder the detector's evidence, too late to test that.
 
 ## The operator
 

@@ -24,6 +24,7 @@ The cases in `controltest`, the worker and the SDKs ran on one seed.
 ## What the tests showed
 
 - The takeover at the end of a brief partition is not rare. With rooms that span the regions it showed on 24 of 25 seeds, and with rooms within one region on none of 130.
+  In the traced run, the cut-off standbys took over 25 to 46 ms after the repair. Their exclusion proof probably arrives before the owner's heartbeats are retransmitted. Waiting for those would also delay the takeover of a lost region, and was not tried.
 - A rejoin was late from a round trip of about 1.5 s, and by 30 to 230 ms. At 1.0 to 1.46 s it was on time. No join succeeded at 2.3 s.
 - An unmute before a takeover without the store needs a third fault: the gateway must not reach the new owner. Otherwise the speech was forwarded within 350 ms.
 - The test for Chromium's blocked UDP is a model with the Go SDK, whose checks arrive while its media does not. It is unheard for 4.2 s, and the browser for 2 to 3 s.

@@ -47,11 +47,11 @@ A marked Go test that passes now fails. Eleven marked cases passed on their own 
 
 | Easing | Now |
 |---|---|
-| K56: three tests use clients without the fallback stream | Unchanged, since each already has its strict form. The layer switches pass with the default client. Its 50 keyframes a minute and its needless move are expected failures. |
+| K56: three tests use clients without the fallback stream | Each has its strict form. The layer switches pass with the default client. Its 50 keyframes a minute and its needless move are expected failures. The first marker also hid stalled tiles and unanswered requests, which now have an ordinary test; 20 seeds pass. |
 | K58: the simulated operator acts within a second | It still acts, so that the run after the wait is checked. The search reports that as a failure of its own kind, `operator`. One past finding needs it, and `TestClusterRecoversWithoutAnOperator` is its strict form. |
 | K58: watches retry within 2.4 s | Kept. [The real client](promise-3-causes.md) took at most 2.2 s, so the 10 s were wrong. No test in CI measures that. |
 | K58: media continues while a control loop lags | Kept, and [extended](replaced-tests-easings.md). `TestMediaContinuesWhileTheControlLoopIsBehind` checks it on the real workers. |
 | K60: a fallback picture ends the video gap | `TestSharpStreamKeepsTheVideoDeadline` gives the sharp stream the same 3 s on good links, after six kinds of fault; 40 seeds pass. After a brief collapse it takes 3.1 to 3.2 s, which is an expected failure. **The checker is unchanged:** on a weak link the fallback stream is the intended picture. So is the headline's definition. |
 | K61: a partition between regions may cost 1 s | `TestPartitionBetweenRegionsInterruptsNoCall` is the strict form, and an expected failure. |
-| K61: `experiments/regions.test.js` is outside CI | **It still is,** and was not run. `TestCallBetweenTwoRegionsKeepsItsSessionsThroughTheLossOfEachInTurn` has its faults and limits in virtual time; 40 seeds pass. |
+| K61: `experiments/regions.test.js` is outside CI | **It still is,** since it takes over a minute. It passed 10 of 10 runs on four cores, with audio gaps of 0.58 to 1.31 s and video gaps of up to 1.8 s. `TestCallBetweenTwoRegionsKeepsItsSessionsThroughTheLossOfEachInTurn` has its faults and limits in virtual time; 40 seeds pass. |
 | K62: four relaxations of the black-box checker | A second reader (a model) found each to be as narrow as its cause. 8e450baf changed only tests and documents. The 404 had a test. The failed recording and the webhook after a loss of everything now have one each, which fails without that cause. |
