@@ -201,3 +201,20 @@ func TestRecorderLearnsWhoHasTheNotice(t *testing.T) {
 		checkEqual(t, "the notice", true, slices.ContainsFunc(absent.Members, protocol.Member.IsRecorder))
 	})
 }
+
+func TestRecorderLearnsAtOnceThatAMemberWhoIsPromotedAgainHasTheNotice(t *testing.T) {
+	runInBothLayouts(t, func(t *testing.T, m *meeting) {
+		speaker := m.startClient(setAudienceToken)
+		recorder := (*m.startRecordedMeeting())[0]
+		for turn := range 4 {
+			m.host.SendCommand(command{Action: protocol.ActionPromote, Identity: speaker.Claims.Identity, Rights: publishRight})
+			m.WaitUntil(time.Second, "the speaker may publish", func() bool { return speaker.Rights.CanPublish })
+			m.Loop.RunFor(100 * time.Millisecond)
+			if status := recorder.RecorderStatus; status.RosterVersion != recorder.RosterVersion || len(status.Unnotified) > 0 {
+				t.Errorf("turn %d: the status is %+v, expected version %d and no member without the notice", turn, status, recorder.RosterVersion)
+			}
+			m.runHostCommands(command{Action: protocol.ActionDemote, Identity: speaker.Claims.Identity, Rights: publishRight})
+			m.Loop.RunFor(2200 * time.Millisecond)
+		}
+	})
+}

@@ -194,7 +194,8 @@ func (r *Room) handleRecordingAck(applied *wire.Applied) {
 		}
 		r.acceptStartsIfRecorded()
 	case applied.RosterVersion >= uint64(id) && m.state.Record.Rights.HasAny():
-		if m.lacksNotice(id) && !state.isStatusPending {
+		// The recorder forgets the notice of a member that has returned to the audience, so each promotion needs a status.
+		if record := &m.state.Record; record.ID < id && !record.IsAudience && !state.isStatusPending {
 			state.isStatusPending = true
 			r.loop.RunAfter(noticeBatchDelay, r.sendRecorderStatus)
 		}
