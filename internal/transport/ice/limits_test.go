@@ -24,6 +24,21 @@ func TestAddressThatNeverAnswersGetsFewChecks(t *testing.T) {
 	}
 }
 
+// A client that has had one response sends a standby its next request only after 25 s.
+func TestStandbyChecksANewAddressOftenAndOnceLate(t *testing.T) {
+	f := newFixture(t, firstGeneration)
+	f.isUnreachable[firstAddress] = true
+	f.sendRequest(firstAddress, firstGeneration)
+	for _, step := range []struct {
+		duration      time.Duration
+		expectedCount int
+	}{{6 * time.Second, 6}, {3 * time.Second, 6}, {20 * time.Second, 7}} {
+		if f.loop.RunFor(step.duration); f.checkCount != step.expectedCount {
+			t.Errorf("after a further %s: expected %d checks, actual %d", step.duration, step.expectedCount, f.checkCount)
+		}
+	}
+}
+
 func TestConsentEndsThirtySecondsAfterLastResponse(t *testing.T) {
 	f := newConnectedOwner(t)
 	f.isUnreachable[firstAddress] = true

@@ -32,8 +32,10 @@ const (
 	// The source of a request may be forged. So an address that has never answered is sent only
 	// maxUnconfirmedChecks checks (RFC 8489, 6.2.1), and one more for each further request.
 	maxUnconfirmedChecks = 7
-	// unconfirmedBackoff spreads those of a nomination over 7 s, which outlasts a short outage.
-	unconfirmedBackoff = 3
+	// unconfirmedBackoff spreads those of a nomination over 7 s, which outlasts a short outage. Only the
+	// last waits for over maxUnconfirmedInterval, so that a lossy link answers a new standby within seconds.
+	unconfirmedBackoff     = 3
+	maxUnconfirmedInterval = 1500 * time.Millisecond
 )
 
 // pair is a client address under one generation of credentials. It exists

@@ -145,7 +145,10 @@ func (a *Agent) runUnconfirmedCheck(p *pair, now eventloop.Time) eventloop.Time 
 	}
 	if now >= p.check.nextSendTime {
 		p.checkBudget--
-		p.backoffInterval = min(max(p.getRetryInterval(now, a.isNominating), unconfirmedBackoff*p.backoffInterval), silenceTimeout)
+		p.backoffInterval = max(p.getRetryInterval(now, a.isNominating), unconfirmedBackoff*min(p.backoffInterval, maxUnconfirmedInterval))
+		if p.checkBudget > 1 {
+			p.backoffInterval = min(p.backoffInterval, maxUnconfirmedInterval)
+		}
 		p.check.nextSendTime = now.Add(p.backoffInterval)
 		a.sendCheck(p)
 	}
