@@ -4,8 +4,11 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/curvato/steadycall/internal/cluster/schema"
+	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -66,11 +69,29 @@ func hashValue(value any) uint64 {
 	return binary.BigEndian.Uint64(digest[:])
 }
 
+// callKeyPrefix starts the RequestID of each result of the server API.
+const callKeyPrefix = "call "
+
+// CountServerResults returns the number of unexpired results of the server API, including the staged ones.
+func (w *Writer) CountServerResults() (count int) {
+	start, _ := slices.BinarySearchFunc(w.removals, Removal{RequestID: callKeyPrefix}, compareRemovals)
+	end, _ := slices.BinarySearchFunc(w.removals, Removal{RequestID: store.GetPrefixEnd(callKeyPrefix)}, compareRemovals)
+	clockTime := w.Clock.GetLowerBound()
+	for _, removals := range [][]Removal{w.removals[start:end], w.stagedRemovals} {
+		for index := range removals {
+			if removal := &removals[index]; clockTime < removal.Expiry && removal.Identity == "" && strings.HasPrefix(removal.RequestID, callKeyPrefix) {
+				count++
+			}
+		}
+	}
+	return count
+}
+
 // getCallKey returns a key that no cancellation has, since each of those has an identity. A sender that has left has
 // none: each of its commands is refused.
 func (w *Writer) getCallKey(id CommandID) (key Removal, hasKey bool) {
 	if id.SenderID == 0 {
-		return Removal{RequestID: fmt.Sprintf("call %016x", hashValue(id))}, true
+		return Removal{RequestID: fmt.Sprintf("%s%016x", callKeyPrefix, hashValue(id))}, true
 	}
 	sender := w.Staged.GetMember(id.SenderID)
 	if sender == nil {

@@ -192,16 +192,22 @@ func (r Removal) mergeTimes(other Removal) Removal {
 	return r
 }
 
-// mergeRemovals returns the union of left and right in identity order, and modifies neither.
-func mergeRemovals(left, right []Removal) (merged []Removal) {
-	for _, removal := range slices.SortedFunc(slices.Values(slices.Concat(left, right)), compareRemovals) {
+// mergeRemovals returns the union of left, which is in identity order, and right in that order. It modifies neither.
+func mergeRemovals(left, right []Removal) []Removal {
+	merged := slices.Grow([]Removal(nil), len(left)+len(right))
+	for _, removal := range slices.SortedFunc(slices.Values(right), compareRemovals) {
+		count, isFound := slices.BinarySearchFunc(left, removal, compareRemovals)
+		if isFound {
+			count++
+		}
+		merged, left = append(merged, left[:count]...), left[count:]
 		if lastIndex := len(merged) - 1; lastIndex >= 0 && merged[lastIndex].hasSameKey(removal) {
 			merged[lastIndex] = removal.mergeTimes(merged[lastIndex])
 		} else {
 			merged = append(merged, removal)
 		}
 	}
-	return merged
+	return append(merged, left...)
 }
 
 func (r Removal) newPut(room string) store.Operation {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/roster"
 	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/gateway"
@@ -112,6 +113,30 @@ func TestRefusalsOfHostsAndOfKeyedRequestsDoNotDelayTheRoster(t *testing.T) {
 			m.checkRosterIsPrompt()
 		})
 	}
+}
+
+func TestRoomBoundsTheStoredAnswersOfTheServerAPI(t *testing.T) {
+	t.Parallel()
+	const maxAnswerCount, requestsPerStep = 4096, 20
+	m := startMeeting(t, 0, 0)
+	mute := func(g *gateway.Gateway, done func(*protocol.Error)) {
+		g.MuteMember(room, "absent", microphone, controltest.MapPending(done))
+	}
+	backend, counts := m.Gateways[0], map[protocol.ErrorCode]int{}
+	for index := range maxAnswerCount + requestsPerStep {
+		backend.Run(func() {
+			backend.Gateway.RunWithIdempotencyKey(strconv.Itoa(index), func() { mute(backend.Gateway, func(err *protocol.Error) { counts[err.Code]++ }) })
+		})
+		if index%requestsPerStep == 0 {
+			m.Loop.RunFor(500 * time.Millisecond)
+		}
+	}
+	m.Loop.RunFor(time.Second)
+	checkEqual(t, "the number of stored answers", maxAnswerCount, counts[protocol.ErrorNotFound])
+	checkEqual(t, "the number of limited requests", requestsPerStep, counts[protocol.ErrorRateLimited])
+	m.checkCallWithKey(0, "0", mute, protocol.ErrorNotFound)
+	m.Loop.RunFor(roster.Retention)
+	m.checkCallWithKey(0, "later", mute, protocol.ErrorNotFound)
 }
 
 func TestRepetitionWithAKeyKeepsItsNotFoundBeyondTheLimitOfResults(t *testing.T) {

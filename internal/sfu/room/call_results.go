@@ -28,6 +28,10 @@ var resultLimits = [senderClassCount]struct{ units, maxPendingCount int }{
 	serverSender: {1, 2 * protocol.MaxPendingCommands},
 }
 
+// maxServerResults bounds the stored results of the server API, as a member's slots bound its own. Each commit copies
+// them, and each claim reads them in one transaction.
+const maxServerResults = 4096
+
 // resultUsage is a room's use of one of resultLimits.
 type resultUsage struct {
 	limiter      wire.RateLimiter
@@ -53,7 +57,11 @@ func (r *Room) classifyResult(request *wire.AdminRequest) (class senderClass, ne
 func (r *Room) admitResult(request *wire.AdminRequest, outcome *protocol.Error, reply func(wire.AdminReply)) (isAdmitted bool) {
 	class, needsResult := r.classifyResult(request)
 	limit, usage := resultLimits[class], &r.resultUsages[class]
-	if !needsResult || usage.pendingCount < limit.maxPendingCount && usage.limiter.ChargeUnits(r.loop.Now(), limit.units, identityBurstUnits) == nil {
+	if !needsResult {
+		return true
+	}
+	if usage.pendingCount < limit.maxPendingCount && usage.limiter.ChargeUnits(r.loop.Now(), limit.units, identityBurstUnits) == nil &&
+		(class != serverSender || r.writer.CountServerResults() < maxServerResults) {
 		return true
 	}
 	reply(wire.AdminReply{Error: &protocol.Error{
