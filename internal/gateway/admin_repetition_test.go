@@ -5,9 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/wire"
 	"github.com/curvato/steadycall/internal/gateway"
+	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 	"github.com/curvato/steadycall/protocol"
 )
@@ -97,9 +100,62 @@ func TestRepeatedEndCompletesPartialCommit(t *testing.T) {
 	}
 }
 
+// directStore executes each transaction at once.
+type directStore struct {
+	store.Store
+	cluster *controltest.Cluster
+}
+
+func (s directStore) Execute(transaction store.Transaction, done func(store.Result, error)) {
+	done(s.cluster.Database.Apply(transaction), nil)
+}
+
+// commitUpdate writes a change as the room's owner, as if it had been staged between two steps of a large end.
+func commitUpdate(t *testing.T, c *controltest.Cluster) {
+	t.Helper()
+	var header roster.Header
+	target, loop := directStore{cluster: c}, eventloop.New(c.Loop.Now())
+	roster.ReadHeader(target, room, func(stored roster.Header, _ error) { header = stored })
+	roster.Claim(loop, target, header, header.Owner, func(writer *roster.Writer, err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		writer.HandleCommit = func([]roster.Change) {}
+		writer.StageUpdate(*writer.Staged.ListRecords()[0])
+	})
+	loop.RunFor(time.Millisecond)
+	// The claim has dropped the standbys, which the owner's own write would not.
+	header.Version, header.WriteTime = header.Version+1, header.WriteTime+1
+	put := store.Operation{Kind: store.Put, Key: schema.GetHeaderKey(room), Value: schema.Encode(schema.HeaderFormat, header)}
+	c.Database.Apply(store.Transaction{Then: []store.Operation{put}})
+}
+
 func TestRepeatedEndEmptiesRoomAfterJoinBetweenBatches(t *testing.T) {
+	c, finishEnd := joinAfterInterruptedEnd(t, commitUpdate)
+	if count := len(c.ReadRoster(room).Members); count == 1 {
+		t.Fatal("the room was empty before the join, expected a partial commit")
+	}
+	if members := finishEnd(); len(members) != 0 {
+		t.Fatalf("the members are %v, expected none", members)
+	}
+}
+
+func TestRepeatedEndSparesAJoinAfterTheNextOwnerHasCompletedIt(t *testing.T) {
+	c, finishEnd := joinAfterInterruptedEnd(t, func(*testing.T, *controltest.Cluster) {})
+	if count := len(c.ReadRoster(room).Members); count != 1 {
+		t.Fatalf("the room has %d members after the join, expected 1", count)
+	}
+	if members := finishEnd(); len(members) != 1 {
+		t.Fatalf("the members are %v, expected the one of the next meeting", members)
+	}
+}
+
+// joinAfterInterruptedEnd kills the owner after the first batch of an end, calls modifyStore, and commits a join.
+// finishEnd lets the gateway repeat the end, and returns the members after its confirmation.
+func joinAfterInterruptedEnd(t *testing.T, modifyStore func(*testing.T, *controltest.Cluster)) (c *controltest.Cluster, finishEnd func() []protocol.Member) {
+	t.Helper()
 	const memberCount = store.MaxOperations/2 + 1
-	c := controltest.New(t, controltest.Options{})
+	c = controltest.New(t, controltest.Options{})
 	c.StartRoom(room, memberCount)
 	owner, _ := c.GetRoles(room)
 	c.ObserveEnvelope = func(_, target *controltest.Process, envelope *wire.Envelope) {
@@ -112,16 +168,14 @@ func TestRepeatedEndEmptiesRoomAfterJoinBetweenBatches(t *testing.T) {
 	c.WaitUntil(time.Second, "the first batch is committed", func() bool { return len(c.ReadRoster(room).Members) < memberCount })
 	caller.SetPaused(true)
 	owner.Kill()
+	modifyStore(t, c)
 	c.ObserveEnvelope, c.AreStoreRepliesLost = nil, false
 	c.Dial(c.Gateways[1]).Send(newJoin(c, "ada", "first"))
 	c.WaitUntil(2*time.Second, "the join is committed", func() bool { return hasIdentity(c, "ada") })
-	if count := len(c.ReadRoster(room).Members); count == 1 {
-		t.Fatal("the room was empty before the join, expected a partial commit")
-	}
-	caller.SetPaused(false)
-	c.WaitUntil(10*time.Second, "the request is confirmed", func() bool { return isConfirmed })
-	if members := c.ReadRoster(room).Members; len(members) != 0 {
-		t.Fatalf("the members are %v, expected none", members)
+	return c, func() []protocol.Member {
+		caller.SetPaused(false)
+		c.WaitUntil(10*time.Second, "the request is confirmed", func() bool { return isConfirmed })
+		return c.ReadRoster(room).Members
 	}
 }
 

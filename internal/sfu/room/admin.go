@@ -114,6 +114,24 @@ func (r *Room) endMeeting(request *wire.AdminRequest, reply func(wire.AdminReply
 	r.concludeRequest(request, roster.CallResult{Version: r.writer.GetEndVersion(), WasAbsent: request.WasEmpty}, reply)
 }
 
+// completeEnd follows the claim, and continues an end of which an earlier owner has committed only some leaves.
+// Its gateway may have failed too, and a member that has left takes its leave for the end of the meeting.
+func (r *Room) completeEnd() {
+	committed := r.writer.Committed
+	changes, _ := committed.GetChanges(committed.GetVersion() - 1)
+	if r.isFollower() || committed.GetMemberCount() == 0 || len(changes) == 0 || changes[0].Reason != protocol.LeaveRoomEnded {
+		return
+	}
+	last := changes[0]
+	r.runAfterDataLoad(func() {
+		if staged := r.writer.Staged; max(r.writer.GetEndVersion(), staged.GetMeeting().StartVersion) < last.Version {
+			r.writer.StageCommand(last.Command, func() {
+				r.stageEnd(last.Command, staged.GetMemberCount() > maxAnnouncedEndSize, func(wire.AdminReply) {})
+			})
+		}
+	})
+}
+
 // concludeRequest stores result, and awaits it.
 func (r *Room) concludeRequest(request *wire.AdminRequest, result roster.CallResult, reply func(wire.AdminReply)) {
 	r.stageResult(request, result)

@@ -68,6 +68,7 @@ func (r *Room) LoadRoster() {
 	}
 	r.host.HandleCountChange()
 	r.storeBackupMarks()
+	r.completeEnd()
 	r.completeMutes()
 	r.stopRestoredRecording()
 	r.continueResumes()
