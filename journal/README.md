@@ -171,6 +171,7 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [How the checker records and judges](checker.md) \*
 - [Measuring a tile that has two streams](guard-metrics.md)
 - [Searching fault schedules](fault-search.md) \*
+- [The search's failures to converge](failures-to-converge.md)
 - [The control plane's invariants in the fault search](invariants-in-the-search.md)
 - [Go tests on a slow host](slow-hosts.md)
 - [Browser tests on a slow host](browser-tests-on-slow-hosts.md)
@@ -223,6 +224,7 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [Tests replaced with the checker's handling of delayed packets](replaced-tests-scale.md)
 - [Tests replaced with the verification of successors](replaced-tests-standbys.md)
 - [Tests replaced with the faster join](replaced-tests-joins.md)
+- [The test replaced with the completion of an end](replaced-tests-interrupted-end.md)
 - [Tests replaced with harmless rejoins](replaced-tests-harmless-rejoins.md)
 - [Tests replaced with the cache for idle screens](replaced-tests-screens.md)
 - [Tests replaced after repeated runs on busy cores](replaced-tests-timing.md)
