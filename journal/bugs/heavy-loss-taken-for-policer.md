@@ -17,4 +17,6 @@ In `sim`, on links of 20 Mbps with 30% loss each way, stall is 2.2%. With 45% it
 
 So no change to those cuts reaches the test's 20%. Signalling crosses the same loss, and in one trace a member had no session for 15 s of the 20.
 
+**Third attempt, not kept.** Duplicating every base packet of a sharp stream left the mean stall at 42% on 12 seeds. The time goes elsewhere. Counted from the start of the run, the median member has its join's answer after 2.2 s, its media path after 4.7 s, and its first picture after 5.2 s. Of 96 members, 3 never had a path. The first two steps wait for TCP's retransmission timeouts, which no change to forwarding shortens. Signalling over UDP would be a new protocol.
+
 **Test.** `TestHeavyRandomLossDoesNotStopVideoOnAFastLink` is expected to fail.

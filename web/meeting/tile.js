@@ -14,6 +14,11 @@ export class Tile {
   #feed;
   /** @type {Track | undefined} */
   #track;
+  /**
+   * The track's last picture, shown while the element loads its next stream after a change of slot.
+   * @type {HTMLCanvasElement | undefined}
+   */
+  #snapshot;
 
   /**
    * @param {Feed} feed
@@ -23,6 +28,10 @@ export class Tile {
     this.#feed = feed;
     this.#pinButton.onclick = togglePin;
     this.#video.onresize = this.#video.onemptied = () => this.#renderPlaybackState();
+    this.#video.onloadeddata = () => {
+      this.#setSnapshot(undefined);
+      this.#renderPlaybackState();
+    };
     this.element.dataset.identity = feed.participant.identity;
     this.element.dataset.source = feed.source;
   }
@@ -57,13 +66,24 @@ export class Tile {
   /** @param {Track | undefined} track */
   setTrack(track) {
     if (track === this.#track) return;
+    if (this.#track) this.#track.handleSnapshot = undefined;
     this.#track?.detach(this.#video);
     this.#track = track;
+    this.#setSnapshot(undefined);
+    if (track) track.handleSnapshot = (canvas) => this.#setSnapshot(canvas);
     track?.attach(this.#video);
+  }
+
+  /** @param {HTMLCanvasElement | undefined} canvas */
+  #setSnapshot(canvas) {
+    this.#snapshot?.remove();
+    this.#snapshot = canvas;
+    if (canvas) this.#video.after(canvas);
   }
 
   #renderPlaybackState() {
     const pauseReason = this.#track instanceof RemoteVideoTrack ? this.#track.pauseReason : undefined;
+    if (pauseReason) this.#setSnapshot(undefined);
     this.element.classList.toggle('playing', Boolean(this.#track) && !pauseReason && this.#video.videoWidth > 0);
     setText('.tile-status', pauseReason ? PAUSE_MESSAGES[pauseReason] : '', this.element);
   }

@@ -10,7 +10,7 @@ import { createPlaceholderTrack } from './video-frames.js';
 const tracksByElement = new WeakMap();
 
 /**
- * Returns a track whose only frame is the present picture of `video`.
+ * Returns a canvas with the present picture of `video`, and a track whose only frame that is.
  * @param {HTMLVideoElement} video
  */
 function captureSnapshot(video) {
@@ -19,7 +19,7 @@ function captureSnapshot(video) {
   const context = canvas.getContext('2d', { alpha: false });
   const [track] = canvas.captureStream().getTracks();
   context?.drawImage(video, 0, 0);
-  return track;
+  return { canvas, track };
 }
 
 /** @param {HTMLVideoElement} video */
@@ -41,6 +41,12 @@ export class Track {
    * @internal
    */
   handleBlockedPlayback = () => {};
+  /**
+   * Called with a copy of the picture before the elements load it. They are empty for a display frame or two meanwhile.
+   * @internal
+   * @type {((canvas: HTMLCanvasElement) => void) | undefined}
+   */
+  handleSnapshot;
   #stream = new MediaStream();
   /**
    * Aborting an element's controller removes its listeners.
@@ -149,7 +155,9 @@ export class Track {
     this.connectTime = performance.now();
     const snapshot = this.#snapshot;
     const loadedElements = this.#listLoadedElements();
-    this.#snapshot = !track && keepsPicture && loadedElements[0] ? captureSnapshot(loadedElements[0]) : null;
+    const capture = !track && keepsPicture && loadedElements[0] ? captureSnapshot(loadedElements[0]) : undefined;
+    this.#snapshot = capture?.track ?? null;
+    if (capture) this.handleSnapshot?.(capture.canvas);
     const placeholder = this.#placeholder;
     this.#placeholder = undefined;
     if (track && placeholder && ![...this.attachedElements].some(isPauseRequested)) {
