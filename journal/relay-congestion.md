@@ -86,6 +86,11 @@ Random losses of 3 to 25%, with and without a route that is longer by 15 to 200 
 | Count the 4 s within a run of congested intervals | A random loss of 12% keeps ending the run, so a route that was 15 ms longer stayed on the fallback stream. |
 | Compare the latest interval with the lowest raised delay | A draining queue equals its own lowest delay: 91% in one run. Hence two windows. |
 
+The tester's script now has 100% of its audio and no rejoin, in two runs at its full demand. Only 9 to 10% of the 180p frames arrive; the tiles show the fallback stream.
+
+With one room behind a buffer of 1 s, on processes, one run each had 100% of the audio at 450 kbps before and after, and 63% before and 61 to 76% after at 300 kbps. At 160 kbps it had 29%.
+What the relay never withholds is about 0.3 Mbps there, so no control helps. Fewer reports or smaller headers would, and were not tried.
+
 **Cost.** A jitter of 20 ms just before a step looks like a filling queue. If the longer route also loses 20%, cameras then stay on their fallback stream for most of the next minute, with 36 to 55% of stall, in five of six runs. Before, they stalled for 0 to 16%. A jitter of 5 ms has no such effect.
 
 **Open.** A channel that opens on a full queue has no lower delay to compare with, and sees only a loss. If three or four of five rooms do, they receive 82 to 92% of their audio in most runs, and less in the marked test. Withholding at a loss alone would bring back the cameras that random loss stops. A buffer of 15 ms is often taken for none.
