@@ -49,4 +49,9 @@ For the same 4.5 s, sharp video, duplicates and probes now leave 9 KB more in th
 **Its cost.** Mean stall went from 5.5 to 6.0% in the partition, and stayed at 3.0% with `isolate-peers`. No run missed promise 3. [Another entry](playout-delay-oscillates.md) has the peak and the presenters.
 Each node still has its own limiter, so this is a margin and no proof.
 
+**Open.** A long search found five schedules of 2 to 7 faults with 110.5 to 117%. Two pass since the second fix, and three do not. They fail on at most 1 of 24 other seeds.
+In one, a superseded owner kept sending about 170 kbps to clients that had been silent for over a second. In another, other nodes sent about 50 kbps of control traffic, 6.5 s into a partition, to a client whose owner had no reserve.
+The third has two successors of one owner, and was not traced. A simpler schedule with the first one's faults passed on 24 seeds. No fix was tested on them.
+`TestNodesTogetherStayWithinTheEstimateThroughOverlappingFaults` is the expected failure.
+
 **Tests.** `TestNodesTogetherStayWithinTheEstimateOfASlowLink`, `TestStandbyRepeatsARenewedCheckOnlyWhenItsResponseIsOverdue`, `standby-checks-exceed-the-estimate.yaml` and `path-probes-exceed-the-estimate.yaml` of the search.

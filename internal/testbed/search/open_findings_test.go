@@ -39,6 +39,19 @@ func TestTakeoverDuringALossOfTheStoreCausesNoGap(t *testing.T) {
 	}
 }
 
+// Each schedule fails on few other seeds, so they share one marker.
+func TestNodesTogetherStayWithinTheEstimateThroughOverlappingFaults(t *testing.T) {
+	expectedfailure.Mark(t, "each node has its own limiter, and leaves room for the others only for 4.5 s after a sign of them")
+	paths, _ := filepath.Glob("testdata/open-bitrate/*.yaml")
+	for _, path := range paths {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		checkSeeds(t, string(text))
+	}
+}
+
 func TestOpenFindingsConverge(t *testing.T) {
 	checkOpenFindings(t, "testdata/open-convergence")
 }
@@ -72,15 +85,20 @@ func checkOpenFindings(t *testing.T, directory string) {
 		reason, _, _ := strings.Cut(strings.TrimPrefix(string(text), "# "), "\n")
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			expectedfailure.Mark(t, reason)
-			for index := range openFindingSeedCount {
-				seeded := string(text)
-				if index > 0 {
-					seeded = seedPattern.ReplaceAllString(seeded, fmt.Sprintf("seed: %d", index))
-				}
-				if failure, err := CheckScenario(t.Context(), seeded); err != nil || failure != nil {
-					t.Fatalf("run %d: failure %+v, error %v", index, failure, err)
-				}
-			}
+			checkSeeds(t, string(text))
 		})
+	}
+}
+
+// checkSeeds runs the scenario with its own seed and then with others, until one fails.
+func checkSeeds(t *testing.T, text string) {
+	for index := range openFindingSeedCount {
+		seeded := text
+		if index > 0 {
+			seeded = seedPattern.ReplaceAllString(seeded, fmt.Sprintf("seed: %d", index))
+		}
+		if failure, err := CheckScenario(t.Context(), seeded); err != nil || failure != nil {
+			t.Fatalf("run %d: failure %+v, error %v", index, failure, err)
+		}
 	}
 }
