@@ -31,6 +31,9 @@ const (
 	dialInterval = time.Second
 	// attachTimeout bounds the wait for Joined, or for its next fragment, on a connection that still has heartbeats.
 	attachTimeout = 10 * time.Second
+	// After maxSilentDialCount attempts of a join without any message, a first message may take attachTimeout: it
+	// follows three round trips, so signallingTimeout would end every attempt on a link with over 1 s.
+	maxSilentDialCount = 2
 	// The first redial is nearly immediate, because a rejoin may depend on it.
 	// maxBackoff bounds both the load of a long outage and the delay after it.
 	minBackoff = 50 * time.Millisecond
@@ -45,6 +48,8 @@ type signalling struct {
 	attempt     uint32
 	// skipAttempt is the attempt to which skipRegion last led, or 0.
 	skipAttempt uint32
+	// silentDialCount counts those attempts since the latest first message that arrived within signallingTimeout.
+	silentDialCount int
 	// isAttached means that Joined has arrived on connections[0].
 	isAttached bool
 	// generation is that of the latest Joined that has attached a connection.
@@ -76,6 +81,8 @@ type gatewayConnection struct {
 	signalling                      *signalling
 	dialTime, pingTime, messageTime eventloop.Time
 	checkTimer                      *eventloop.Timer
+	// silenceTimeout limits the time from messageTime, which is dialTime until the first message.
+	silenceTimeout time.Duration
 	// partialMessage holds the fragments so far of one message.
 	partialMessage []byte
 	// fragmentTime is when the latest fragment arrived, or 0.
@@ -103,7 +110,11 @@ func (c *gatewayConnection) HandleMessage(message *protocol.ServerMessage) {
 	if index < 0 {
 		return
 	}
-	c.messageTime = s.client.loop.Now()
+	now := s.client.loop.Now()
+	if c.messageTime == c.dialTime && now.Sub(c.dialTime) < signallingTimeout {
+		s.silentDialCount = 0
+	}
+	c.messageTime, c.silenceTimeout = now, signallingTimeout
 	c.expectationTimer.Stop()
 	switch {
 	case message.Error != nil:
@@ -162,7 +173,10 @@ var pingMessage = &protocol.ClientMessage{Ping: &protocol.Ping{}}
 
 func (c *gatewayConnection) checkTimeouts() {
 	now := c.signalling.client.loop.Now()
-	if now.Sub(c.messageTime) >= signallingTimeout || !c.isAttached() && now.Sub(max(c.dialTime, c.fragmentTime)) >= attachTimeout {
+	if now.Sub(c.messageTime) >= c.silenceTimeout || !c.isAttached() && now.Sub(max(c.dialTime, c.fragmentTime)) >= attachTimeout {
+		if c.messageTime == c.dialTime && c.signalling.client.memberID == 0 {
+			c.signalling.silentDialCount++
+		}
 		c.replaceAfter(0)
 		return
 	}
@@ -211,7 +225,10 @@ func (s *signalling) dialGateway() {
 	s.attempt++
 	s.dialTime, s.redialTime = now, eventloop.Never
 	s.dialTimer.Stop()
-	c := &gatewayConnection{signalling: s, dialTime: now, pingTime: now, messageTime: now}
+	c := &gatewayConnection{signalling: s, dialTime: now, pingTime: now, messageTime: now, silenceTimeout: signallingTimeout}
+	if s.silentDialCount >= maxSilentDialCount {
+		c.silenceTimeout = attachTimeout
+	}
 	c.checkTimer, c.expectationTimer = client.loop.RunAfter(checkInterval, c.checkTimeouts), client.loop.NewTimer(c.handleMissingMessage)
 	s.connections = append(s.connections, c)
 	message := client.buildFirstMessage(s.attempt)

@@ -119,3 +119,18 @@ test('close ends every handshake of the race', (t) => {
     [3, 3, 3, 3],
   );
 });
+
+test('a join waits 10 s for the first message of its third silent attempt', (t) => {
+  const { sockets } = startSignalling(t);
+  /** Returns how long the latest socket stays open without a message, and runs until the next dial. */
+  const measureTimeoutMs = () => {
+    const socket = sockets[sockets.length - 1];
+    const socketCount = sockets.length;
+    socket.finishHandshake();
+    let elapsedMs = 0;
+    for (; socket.readyState !== 3; elapsedMs++) t.mock.timers.tick(1);
+    while (sockets.length === socketCount) t.mock.timers.tick(1);
+    return elapsedMs;
+  };
+  assert.deepEqual([measureTimeoutMs(), measureTimeoutMs(), measureTimeoutMs()], [3000, 3000, 10_000]);
+});

@@ -32,6 +32,11 @@ const UPDATE_POLL_INTERVAL_MS = 50;
 const TRANSFER_BYTE_RATE = 2048;
 /** Bounds the wait for Joined, or for its next fragment, on a connection that still has heartbeats. */
 const ATTACH_TIMEOUT_MS = 10_000;
+/**
+ * After this many attempts of a join without any message, a first message may take ATTACH_TIMEOUT_MS: it follows
+ * three round trips, so SILENCE_TIMEOUT_MS would end every attempt on a link with over 1 s.
+ */
+const MAX_SILENT_DIAL_COUNT = 2;
 /** A connection that takes longer to open has probably lost a packet. */
 const STALLED_DIAL_MS = 700;
 /** The back-off doubles from the minimum, on which a rejoin may wait. A higher maximum delays the return after an outage. */
@@ -147,6 +152,8 @@ export class Signalling {
   #race;
   /** Whether a connection has timed out in silence since the latest attempt. */
   #followsSilence = false;
+  /** The join's attempts without a message, since the latest first message that arrived within SILENCE_TIMEOUT_MS. */
+  #silentDialCount = 0;
   #dialTime = 0;
   /** The end of the back-off, if the latest attempt failed before any message. */
   #redialTime = Infinity;
@@ -294,7 +301,8 @@ export class Signalling {
     };
     socket.onclose = () =>
       this.#replaceConnection(connection, new SteadycallError('unreachable', `the connection to ${url} closed`));
-    this.#restartSilenceTimer(connection);
+    const isSlow = this.#silentDialCount >= MAX_SILENT_DIAL_COUNT;
+    this.#restartSilenceTimer(connection, isSlow ? ATTACH_TIMEOUT_MS : SILENCE_TIMEOUT_MS);
     return connection;
   }
 
@@ -514,7 +522,9 @@ export class Signalling {
    * @param {ServerMessage} message
    */
   #handleMessage(connection, message) {
-    this.#restartSilenceTimer(connection);
+    this.#restartSilenceTimer(connection, SILENCE_TIMEOUT_MS);
+    if (!connection.hasMessage && performance.now() - connection.dialTime < SILENCE_TIMEOUT_MS)
+      this.#silentDialCount = 0;
     connection.hasMessage = true;
     connection.isMessageExpected = false;
     connection.expectationTimer.cancelTimeout();
@@ -593,10 +603,14 @@ export class Signalling {
     return MESSAGE_ERROR_CODES.has(code) ? this.#isMember : RETRYABLE_CODES.has(code) || Boolean(retryAfterMs);
   }
 
-  /** @param {GatewayConnection} connection */
-  #restartSilenceTimer(connection) {
-    connection.silenceTimer.startTimeout(SILENCE_TIMEOUT_MS, () => {
-      const message = `no message from ${connection.url} for ${SILENCE_TIMEOUT_MS} ms`;
+  /**
+   * @param {GatewayConnection} connection
+   * @param {number} timeoutMs
+   */
+  #restartSilenceTimer(connection, timeoutMs) {
+    connection.silenceTimer.startTimeout(timeoutMs, () => {
+      const message = `no message from ${connection.url} for ${timeoutMs} ms`;
+      if (!connection.hasMessage && !this.#isMember) this.#silentDialCount++;
       this.#followsSilence = true;
       this.#replaceConnection(connection, new SteadycallError('unreachable', message));
     });

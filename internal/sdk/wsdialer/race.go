@@ -19,7 +19,7 @@ const (
 	RedialRivalCount = 2
 	// A redial after SilenceTime without a dial or a message follows the client's timeout of a silent gateway.
 	SilenceTime = 2500 * time.Millisecond
-	// raceTimeout bounds the wait for the handshakes that lose.
+	// raceTimeout bounds the wait for the handshakes that lose, from the end of the first. The caller's timeout bounds that one.
 	raceTimeout = 3 * time.Second
 )
 
@@ -78,7 +78,7 @@ func (d *Dialer) dialAttempt(ctx context.Context, attempt uint32, subprotocols [
 	}
 	results, winner := make(chan dialResult, 1+len(rivals)), make(chan dialResult, 1)
 	// The end of raceCtx does not close a socket that has opened.
-	raceCtx, cancel := context.WithTimeout(ctx, HeadStart+raceTimeout)
+	raceCtx, cancel := context.WithCancel(ctx)
 	go func() { results <- d.dialURL(raceCtx, url, subprotocols) }()
 	select {
 	case result := <-results:
@@ -100,6 +100,7 @@ func (d *Dialer) dialAttempt(ctx context.Context, attempt uint32, subprotocols [
 			}
 			if !isDecided && (result.err == nil || result.url == url) {
 				isDecided = true
+				time.AfterFunc(raceTimeout, cancel)
 				winner <- result
 			} else if result.err == nil {
 				_ = result.socket.CloseNow()

@@ -74,3 +74,16 @@ func TestRedialAfterASilenceHasRivals(t *testing.T) {
 		t.Errorf("rivals of attempt 2: expected %v, actual %v", expected, actual)
 	}
 }
+
+func TestRaceAcceptsAFirstHandshakeThatExceedsTheRaceTimeout(t *testing.T) {
+	t.Parallel()
+	open, received := make(chan struct{}), make(chan string, 2)
+	urls := []string{startGateway(t, open, received), startGateway(t, nil, received)}
+	dialer := &Dialer{URLs: urls, KeepsOrder: true, PrefersNearest: true}
+	time.AfterFunc(raceTimeout+2*HeadStart, func() { close(open) })
+	result := dialer.dialAttempt(t.Context(), 1, nil)
+	if result.err != nil {
+		t.Fatalf("expected a connection, actual error %v", result.err)
+	}
+	_ = result.socket.CloseNow()
+}
