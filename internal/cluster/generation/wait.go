@@ -11,9 +11,13 @@ import (
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
-// abandonedRoomTimeout is how long an incomplete header must stay unchanged before its room ends. A holder needs up to
-// ReportRepeatInterval to read it, and then waits 2 s for the node that wrote it.
-const abandonedRoomTimeout = 5 * time.Second
+const (
+	// An incomplete header that has stayed unchanged for abandonedRoomTimeout and restorationQuietPeriod ends its room.
+	// A holder needs up to ReportRepeatInterval to read it, and then waits 2 to 3.5 s for the node that wrote it.
+	abandonedRoomTimeout = 4 * time.Second
+	// restorationQuietPeriod follows the last incomplete header, so that a later copy can replace the one that has completed it.
+	restorationQuietPeriod = 2 * time.Second
+)
 
 // wait is one process's part in a waiting generation. The process first writes the tombstones and node records that it knows.
 // A node also writes its copies, and then its own record, which is its report. So a gateway
@@ -26,6 +30,8 @@ type wait struct {
 	hasWrittenTombstones, hasReported    bool
 	// incompleteTimes has, by its encoding, when a gateway first read each incomplete header.
 	incompleteTimes map[string]eventloop.Time
+	// quietEndTime is 0 unless it has read one.
+	quietEndTime eventloop.Time
 }
 
 func (g *Guard) startWait(record Record) {
@@ -112,14 +118,22 @@ func (w *wait) endUnprovenRooms(done func(error)) {
 			done(err)
 			return
 		}
-		roster.EndUnprovenRooms(w.target, tombstones, g.floor, g.config.Loop.GetWallTime().ToStandard(), w.mayBeRestored, done)
+		roster.EndUnprovenRooms(w.target, tombstones, g.floor, g.config.Loop.GetWallTime().ToStandard(), w.mayBeRestoring, done)
 	})
 }
 
-func (w *wait) mayBeRestored(incomplete roster.Header) bool {
+// mayBeRestoring takes the result of a scan. Nothing else awaits a repeated report.
+func (w *wait) mayBeRestoring(incomplete []roster.Header) bool {
 	now := w.guard.config.Loop.Now()
-	w.incompleteTimes[incomplete.Encoded] = cmp.Or(w.incompleteTimes[incomplete.Encoded], now)
-	return now.Sub(w.incompleteTimes[incomplete.Encoded]) < abandonedRoomTimeout
+	for _, header := range incomplete {
+		w.incompleteTimes[header.Encoded] = cmp.Or(w.incompleteTimes[header.Encoded], now)
+		if now.Sub(w.incompleteTimes[header.Encoded]) < abandonedRoomTimeout {
+			w.quietEndTime = eventloop.Never
+			return true
+		}
+	}
+	w.quietEndTime = min(w.quietEndTime, now.Add(restorationQuietPeriod))
+	return now < w.quietEndTime
 }
 
 // openGeneration ends the wait. Several gateways may run it at once.

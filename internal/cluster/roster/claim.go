@@ -16,7 +16,7 @@ var ErrConflict = errors.New("room header has changed")
 // Claim makes owner the owner of the room, unless header has changed. Only a standby that
 // ranked after it remains. It loads the roster, in the same transaction if its log is short, and does not retry.
 func Claim(loop *eventloop.Loop, target store.Store, header Header, owner Grant, done func(*Writer, error)) {
-	runUnlessBeingRestored(loop, target, header, func(err error) { done(nil, err) }, func() { writeClaim(loop, target, header, owner, done) })
+	runUnlessBeingRestored(loop, target, header, incompleteTimeout, func(err error) { done(nil, err) }, func() { writeClaim(loop, target, header, owner, done) })
 }
 
 func writeClaim(loop *eventloop.Loop, target store.Store, header Header, owner Grant, done func(*Writer, error)) {

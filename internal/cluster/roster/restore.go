@@ -17,15 +17,17 @@ const (
 	// incompleteTimeout is how long after its latest step a restoration counts as abandoned. It
 	// exceeds the store's deadline; a longer one delays a room whose restoring node has failed.
 	incompleteTimeout = 2 * time.Second
+	// outdatedCopyDelay lets a current Copy replace an abandoned one first. It exceeds the interval of a repeated report.
+	outdatedCopyDelay = 1500 * time.Millisecond
 )
 
 // ErrIncomplete means that a room is being written back in several transactions.
 var ErrIncomplete = errors.New("the room is being restored")
 
-// runUnlessBeingRestored calls write unless stored is incomplete and changes within incompleteTimeout.
+// runUnlessBeingRestored calls write unless stored is incomplete and changes within timeout.
 // It measures that on this process's clock, since the header's WriteTime is from another.
-func runUnlessBeingRestored(loop *eventloop.Loop, source store.Store, stored Header, fail func(error), write func()) {
-	deadline := loop.Now().Add(incompleteTimeout)
+func runUnlessBeingRestored(loop *eventloop.Loop, source store.Store, stored Header, timeout time.Duration, fail func(error), write func()) {
+	deadline := loop.Now().Add(timeout)
 	var checkHeader func(Header, error)
 	checkHeader = func(latest Header, err error) {
 		switch {
@@ -68,7 +70,11 @@ func Restore(loop *eventloop.Loop, target ReportTarget, source *Copy, stored Hea
 	// ApplyDelta may modify source meanwhile.
 	copied := *source
 	copied.Members = slices.Clone(source.Members)
-	runUnlessBeingRestored(loop, target, stored, done, func() { replaceRoom(loop, target, stored, &copied, done) })
+	timeout := incompleteTimeout
+	if copied.Header.Version < stored.Version {
+		timeout += outdatedCopyDelay
+	}
+	runUnlessBeingRestored(loop, target, stored, timeout, done, func() { replaceRoom(loop, target, stored, &copied, done) })
 }
 
 func (h Header) replaces(stored Header) bool {

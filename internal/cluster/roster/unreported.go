@@ -22,13 +22,13 @@ type ReportTarget struct {
 
 // EndUnprovenRooms raises the loss floor above known and every stored room. It then empties each room whose members
 // may have left in the lost history: no node has reported them, or one of tombstones, which is by room, supersedes the
-// latest report. It changes nothing while mayBeRestored holds for an incomplete room. After an error it must be called again.
+// latest report. It changes nothing if mayBeRestoring holds for the headers that this generation has left incomplete.
+// After an error it must be called again.
 func EndUnprovenRooms(
 	target ReportTarget, tombstones map[string][]Tombstone, known Floor, wallTime time.Time,
-	mayBeRestored func(Header) bool, done func(error),
+	mayBeRestoring func(incomplete []Header) bool, done func(error),
 ) {
-	var unproven []Header
-	var incompleteErr error
+	var unproven, incomplete []Header
 	var tombstonePuts []store.Operation
 	ScanHeaders(target, func(headers []Header) {
 		for _, header := range headers {
@@ -38,8 +38,8 @@ func EndUnprovenRooms(
 			}
 			isSuperseded := slices.ContainsFunc(tombstones[header.Room], func(t Tombstone) bool { return t.Supersedes(header) })
 			isUnreported := header.MemberCount > 0 && header.Revision < target.StartRevision
-			if header.IsIncomplete && header.Revision >= target.StartRevision && mayBeRestored(header) {
-				incompleteErr = ErrIncomplete
+			if header.IsIncomplete && header.Revision >= target.StartRevision {
+				incomplete = append(incomplete, header)
 			}
 			if isSuperseded || isUnreported || header.IsIncomplete {
 				unproven = append(unproven, header)
@@ -47,8 +47,8 @@ func EndUnprovenRooms(
 			}
 		}
 	}, func(err error) {
-		if err = cmp.Or(err, incompleteErr); err != nil {
-			done(err)
+		if err != nil || mayBeRestoring(incomplete) {
+			done(cmp.Or(err, ErrIncomplete))
 			return
 		}
 		floor := known.AddLossMargin(wallTime)

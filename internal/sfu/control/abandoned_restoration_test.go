@@ -74,3 +74,35 @@ func TestIncompleteRoomWithoutACopyEnds(t *testing.T) {
 		t.Fatalf("the header is %+v, expected no member", header)
 	}
 }
+
+func TestOutdatedStandbyDoesNotWinTheRestorationOfAnIncompleteRoom(t *testing.T) {
+	t.Parallel()
+	for rank := range 2 {
+		t.Run(fmt.Sprint("rank ", rank), func(t *testing.T) {
+			t.Parallel()
+			c := controltest.New(t, controltest.Options{})
+			// The nodes' timers get different phases.
+			for _, node := range c.Nodes {
+				node.Restart()
+				c.Loop.RunFor(330 * time.Millisecond)
+			}
+			c.Loop.RunFor(10 * time.Second)
+			c.StartRoom(room, 2)
+			owner, outdated := c.ListOwners(room)[0], c.ListStandbys(room)[rank]
+			owner.SetBlockedPeers(outdated)
+			c.WaitUntil(100*time.Millisecond, "a third member joins", c.NewClient(room).Start().IsConfirmed)
+			interruptRestoration(c, owner, owner)
+			// The current copy is further from the store than the gateways are.
+			c.GetStoreDelay = func(source *process, _ store.Transaction) time.Duration {
+				if source.Node != nil && source != outdated {
+					return 100 * time.Millisecond
+				}
+				return 0
+			}
+			c.WaitUntil(10*time.Second, "the generation opens", func() bool { return !c.ReadGeneration().IsWaiting })
+			if header := c.ReadHeader(room); header.MemberCount != 3 || header.IsIncomplete {
+				t.Fatalf("the header is %+v, expected a complete one with 3 members", header)
+			}
+		})
+	}
+}
