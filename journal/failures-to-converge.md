@@ -19,8 +19,9 @@ No traced one lost a message or had a wrong roster. Seed 83400599 of the reduced
 | Seed | Result |
 |---|---|
 | 71027005 | [A bug](bugs/delayed-claim-supersedes-room.md), which is fixed |
+| 400510075 | [A bug](bugs/former-member-gets-snapshot.md), which is fixed |
 | 72031029 | The checker's error. A promotion took effect, every copy of its room was destroyed, and the request then got 404. The checker drops a 404 that began before the member's `joined`. |
-| 80400619, 400190014 | Probably the checker's error. A viewer's join is visible to nobody if its promotion follows at once, and every copy of the room was destroyed before the final read could show it. |
+| 80400619, 400190014, 400310068 | Probably the checker's error. A viewer's join is visible to nobody if its promotion follows at once, and every copy of the room was destroyed before the final read could show it. |
 | 83400725 | Probably the simulator's error. A throttled node forwarded a frame that was captured 17 ms after a removal's answer. The real worker runs pending restrictions before each datagram, and the simulated one gets them as timers. That was read, not tested. |
 
 These three kinds are not corrected.

@@ -76,7 +76,7 @@ func (m *Member) sendSnapshot() {
 
 // sendSnapshotIfBehind sends the whole roster if the log does not lead from the client's version to the room's, or
 // costs more. No client gets the changes from before its member's join or admission.
-func (m *Member) sendSnapshotIfBehind() (isSent bool) {
+func (m *Member) sendSnapshotIfBehind() (isBehind bool) {
 	if m.room.writer == nil {
 		return false
 	}
@@ -84,7 +84,8 @@ func (m *Member) sendSnapshotIfBehind() (isSent bool) {
 	changes, isComplete := m.room.writer.Committed.GetChanges(version)
 	needsSnapshot := !isComplete || len(changes) > maxReplayedChanges || m.attachment.hasOtherHistory(version) ||
 		version < max(uint64(m.state.Record.ID), m.state.Record.Admission.Version, m.state.Record.SnapshotVersion)
-	if needsSnapshot {
+	// A member whose leave has committed is about to be removed, and must not get the roster from after that.
+	if needsSnapshot && m.room.writer.Committed.GetMember(m.state.Record.ID) != nil {
 		m.sendSnapshot()
 	}
 	return needsSnapshot
