@@ -172,6 +172,7 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [Measuring a tile that has two streams](guard-metrics.md)
 - [Searching fault schedules](fault-search.md) \*
 - [The search's failures to converge](failures-to-converge.md)
+- [The long search's findings on standbys and rejoins](last-findings-of-the-long-search.md)
 - [The control plane's invariants in the fault search](invariants-in-the-search.md)
 - [Go tests on a slow host](slow-hosts.md)
 - [Browser tests on a slow host](browser-tests-on-slow-hosts.md)

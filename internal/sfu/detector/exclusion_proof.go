@@ -92,7 +92,11 @@ func (r *Replica) HandleHeader(header roster.Header, grant roster.Grant, err err
 		return TakeOver
 	case header.Owner.Epoch <= r.owner.Epoch || !isHolder:
 		return Close
-	default:
-		return Wait
 	}
+	// The later owner may have failed before its snapshot. Until this replica closes, lookups get its outdated owner.
+	now := r.watch.cluster.Monitor.GetRunningTime()
+	if r.laterOwnerTime = cmp.Or(r.laterOwnerTime, now); now.Sub(r.laterOwnerTime) > GrantLifetime {
+		return Close
+	}
+	return Wait
 }

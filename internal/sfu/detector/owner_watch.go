@@ -87,6 +87,7 @@ func NewOwnerWatch(cluster *Cluster, peer *liveness.Peer, probes Probes) *OwnerW
 // AddReplica starts to watch over replica for owner. The replica may come from the watch of an earlier owner.
 func (w *OwnerWatch) AddReplica(replica *Replica, owner roster.Grant) {
 	replica.watch, replica.owner, replica.openTime, replica.failureTime = w, owner, w.cluster.Loop.Now(), 0
+	replica.laterOwnerTime = 0
 	w.replicas.Put(replica.key.Name, replica)
 }
 

@@ -277,3 +277,21 @@ func TestHeaderDecidesOnAnExpiredGrant(t *testing.T) {
 		}
 	}
 }
+
+func TestExpiredGrantClosesIfItsLaterOwnerSendsNoSnapshot(t *testing.T) {
+	f := newFixture(outage{})
+	header := roster.Header{Owner: roster.Grant{Address: "other", Incarnation: 1, Epoch: 2}, Standby: standbyGrant}
+	checkVerdictAfter := func(delay time.Duration, expected detector.Verdict) {
+		t.Helper()
+		f.loop.RunFor(delay)
+		if actual := f.replica.HandleHeader(header, standbyGrant, nil); actual != expected {
+			t.Errorf("after a further %s: expected verdict %d, actual %d", delay, expected, actual)
+		}
+	}
+	checkVerdictAfter(time.Second, detector.Wait)
+	checkVerdictAfter(detector.GrantLifetime-time.Second, detector.Wait)
+	checkVerdictAfter(2*time.Second, detector.Close)
+	f.watch.AddReplica(f.replica, header.Owner)
+	header.Owner.Epoch++
+	checkVerdictAfter(0, detector.Wait)
+}

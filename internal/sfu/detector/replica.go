@@ -39,6 +39,8 @@ type Replica struct {
 	failureTime eventloop.RunningTime
 	// storeReturnTime is since when the store has answered after the grant expired, on the same clock, or 0.
 	storeReturnTime eventloop.RunningTime
+	// laterOwnerTime is when a header first named a later owner than owner, on the same clock, or 0.
+	laterOwnerTime eventloop.RunningTime
 	// isAwaitingProof means that the room has no media, and its owner seems to have failed.
 	isAwaitingProof, isReadingHeader bool
 }
