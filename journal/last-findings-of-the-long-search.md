@@ -30,7 +30,7 @@ The last three are the open `rejoin-waits-after-*-in-regions.yaml`. By the code,
 | 400310020, "never received" | The message arrives at 32.5 s, 15 s after its commit. Eight senders exceed the receiver's link. With 1,000 bytes for 3,000, six seeds pass. |
 | 400490022, 2 members for 0 | Their `Leave` waits for the data budget, and the room is empty at 39 s. Without that budget, four seeds pass. |
 | 400570042, 202 for ever | [A bug](bugs/outdated-standby-blocks-claim.md), which is fixed |
-| 400510075, roster | Not fixed. After a loss of the store, a viewer's leave commits with the new owner's claim. The viewer gets a provisional `joined` that still lists itself, and the acknowledgement of its leave at the same instant. |
+| 400510075, roster | Fixed separately. After a loss of the store, a viewer's leave commits with the new owner's claim. The viewer got a provisional `joined` that still listed itself, and the acknowledgement of its leave at the same instant. |
 | 400540066 | Open, see below |
 
 ## A cascade under a backlog of messages
