@@ -142,12 +142,10 @@ func (c *encodingControl) isHeldToLowestLayer(now eventloop.Time) bool {
 }
 
 // isScreenDisplacedByFEC reports whether a browser's FEC would leave too little for the upper layer of its screen. The browser
-// would stop that layer, and restart it with keyframes whose FEC stops it again. The Go SDK, which
-// limits its FEC to the budget, differs from browsers in asking for the capture extension, or in declining the playout delay.
+// would stop that layer, and restart it with keyframes whose FEC stops it again. The Go SDK limits its FEC to the budget.
 func (c *encodingControl) isScreenDisplacedByFEC(cameraCost bwe.Bitrate) bool {
 	u, estimate := c.uplink, c.uplink.steering.estimator.GetEstimate()
-	capabilities := &u.client.Config.Capabilities
-	if !capabilities.HasPlayoutDelay || capabilities.HasCapture || !u.steering.isActive || !u.tracks[1].isPublished {
+	if !u.isBrowser() || !u.steering.isActive || !u.tracks[1].isPublished {
 		return false
 	}
 	// A stopped layer counts too if the uplink could carry it, even if no tile needs it, because FEC continues for 10 s after its restart.

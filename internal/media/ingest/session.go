@@ -109,8 +109,16 @@ func (u *Uplink) mayHaveCameraLayer(layer int) bool {
 	if layers[layer-1].stream == nil {
 		return !u.encodings.isCameraLayerActive(layer-1) && u.mayHaveCameraLayer(layer-1)
 	}
-	// Each layer has twice the height of the one below.
-	return 2*layers[layer-1].Height <= profile.CameraDefaults[profile.CameraLayerCount-1].Height
+	// The JavaScript SDK sends a capture under minThreeLayerHeight as its middle layer. A Go application's layers can have any size.
+	const minThreeLayerHeight = 540
+	height := layers[layer-1].Height
+	return !u.isBrowser() || height <= profile.CameraDefaults[1].Height || height >= minThreeLayerHeight
+}
+
+// isBrowser reports whether the client is not the Go SDK, which asks for the capture extension or declines the playout delay.
+func (u *Uplink) isBrowser() bool {
+	capabilities := &u.client.Config.Capabilities
+	return capabilities.HasPlayoutDelay && !capabilities.HasCapture
 }
 
 // GetMeter returns the meter of the uplink's packets.

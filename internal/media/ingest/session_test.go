@@ -1,14 +1,21 @@
 package ingest
 
-import "testing"
+import (
+	"testing"
 
-func TestTopLayerIsPossibleOnlyAboveAMiddleLayerOfAtMost360p(t *testing.T) {
-	for height, expected := range map[int]bool{270: true, 360: true, 480: false} {
-		var u Uplink
-		u.tracks[0] = &Track{}
-		u.tracks[0].Layers[1] = layer{stream: &VideoStream{}, Height: height}
-		if actual := u.mayHaveCameraLayer(2); actual != expected {
-			t.Errorf("height %d: expected %t, actual %t", height, expected, actual)
+	"github.com/curvato/steadycall/internal/media/connection"
+)
+
+func TestTopLayerIsMissingOnlyForABrowsersSmallCapture(t *testing.T) {
+	for _, test := range []struct {
+		height              int
+		isBrowser, expected bool
+	}{{270, true, true}, {360, true, true}, {480, true, false}, {540, true, true}, {480, false, true}, {540, false, true}} {
+		u := Uplink{client: &connection.State{}}
+		u.client.Config.Capabilities.HasPlayoutDelay, u.tracks[0] = test.isBrowser, &Track{}
+		u.tracks[0].Layers[1] = layer{stream: &VideoStream{}, Height: test.height}
+		if actual := u.mayHaveCameraLayer(2); actual != test.expected {
+			t.Errorf("%+v: expected %t, actual %t", test, test.expected, actual)
 		}
 	}
 }
