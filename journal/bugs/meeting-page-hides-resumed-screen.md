@@ -13,4 +13,4 @@ The copy did not keep other members out of a tile: [the SDK does](wrong-member-i
 
 **Cost.** If `slots` precedes the keyframe, a resumed tile shows its own last picture until that keyframe is decoded.
 
-**Test.** `test/web/meeting-tile.test.js`.
+**Test.** `test/web/meeting-resumed-screen.test.js`.

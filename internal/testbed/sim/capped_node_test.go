@@ -14,9 +14,10 @@ import (
 func TestCappedNodeLosesItsRoomsWithinTheDeadlineOfARejoin(t *testing.T) {
 	const faultTime, deadline = 8 * time.Second, 4500 * time.Millisecond
 	for _, test := range []struct {
-		rate string
-		seed int
-	}{{"7Mbps", 0}, {"7Mbps", 1}, {"9Mbps", 0}} {
+		rate           string
+		seed           int
+		allowsTakeover bool
+	}{{"7Mbps", 0, true}, {"7Mbps", 1, false}, {"9Mbps", 0, false}} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			t.Parallel()
 			verdict := runScenario(t, fmt.Sprintf(`{seed: %d, duration: 15s, links: {good: %s},
@@ -25,7 +26,7 @@ faults: [{at: %s, action: rate-limit, rate: %s, target: "sfu:busiest"}]}`, test.
 			for _, violation := range slices.Concat(verdict.Listed[:]...) {
 				t.Error(violation)
 			}
-			hasTakeover := slices.ContainsFunc(verdict.Failovers, func(failover checker.Failover) bool {
+			hasTakeover := test.allowsTakeover && slices.ContainsFunc(verdict.Failovers, func(failover checker.Failover) bool {
 				return failover.MovedAt != scenario.Forever && len(failover.Subject.Record.PlannedEpochs) == 0
 			})
 			var lastMoveDelay time.Duration
