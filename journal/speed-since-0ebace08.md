@@ -37,3 +37,23 @@ The peak ran again at 8d80b5ba, in the same way and on the same seeds.
 | Video gap, p99, ms | 635, 564, 728 | 641, 604, 604 |
 
 The video gap is back at the release's. The gain in participants a core was 17, 13 and 1% before these fixes, and is 10, 3 and 2% now. The host varies by as much, so their cost in CPU is not resolved.
+
+## A region's loss, after the last fixes
+
+`load scenarios/region-loss.yaml --duration 80s` ran on seeds 27011301 to 27011303, alternately with each build, on a quiet machine. No run had a violation.
+
+| | 0ebace08 | c8523c5d |
+|---|---|---|
+| Affected members who report a rejoin | 93, 92, 85% | 38, 22, 18% |
+| Audio gap, p50 | 820, 795, 779 ms | 554, 576, 513 ms |
+| Audio gap, p99 | 1,520, 1,038, 1,002 ms | **1,842**, 738, 680 ms |
+| Audio gap, longest | 1,888, 2,294, 1,175 ms | **2,559, 2,718**, 690 ms |
+| Video gap, p99 | 2,360, 1,269, 1,958 ms | 2,128, 1,263, 1,929 ms |
+| First audio at p99, before the loss | 2.6, 2.2, 2.4 s | 2.3, 1.7, 1.8 s |
+| The same, in the surge that it hits | 5.6, 7.3, 3.6 s | 5.2, 4.3, **4.0** s |
+| The same, 10 to 20 s after it | 3.2, 3.1, 3.8 s | 1.8, 2.7, 2.5 s |
+| New standby, p99 | 5.1, 9.3, 4.8 s | **5.4**, 3.4, 3.7 s |
+
+## The comparison with LiveKit
+
+It left the manual, since it predates the fallback stream. `bench/livekit/compare.sh LIVEKIT_SERVER 12 --duration 34s` on seeds 611 to 613 put 600 participants on each server at once. A core carried 429 to 461, against 53 to 60 for LiveKit 1.13.5, or 100 at its best size.
