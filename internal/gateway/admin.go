@@ -130,6 +130,9 @@ func (g *Gateway) callForRoom(request wire.AdminRequest, done func(wire.AdminRep
 			g.callOwner(request, done).setPending([]string{identity})
 		case isRestriction && identity == "" && (hasOwner || header.Exposure.HasLeaves()):
 			g.callOwner(request, done).setPending(header.Exposure.ListIdentities())
+		case isRestriction && request.Action == wire.AdminRunCommand && request.Identity != "" && !header.IsMeetingEndStored():
+			// The identity may hold a promotion in the empty room's meeting.
+			g.callOwner(request, done)
 		default:
 			done(wire.AdminReply{Error: request.NewAbsenceError()})
 		}

@@ -118,6 +118,20 @@ func (o Operation) stageMemberChange() (refusal *protocol.Error) {
 	return refusal
 }
 
+// StageForAbsentIdentity applies a demotion or a block to the Override of an identity without a member.
+// It stages a change, of the sender's unchanged record, only for the command of a member.
+func (o Operation) StageForAbsentIdentity() (refusal *protocol.Error) {
+	o.Writer.StageCommand(o.ID, func() {
+		// The rights of its next token are unknown.
+		record := roster.Record{Member: protocol.Member{Identity: o.ID.Command.Identity}, Rights: protocol.GetDefaultRights()}
+		refusal = o.stageOverride(&record)
+		if sender := o.Writer.Staged.GetMember(o.ID.SenderID); refusal == nil && sender != nil {
+			o.Writer.StageUpdate(*sender)
+		}
+	})
+	return refusal
+}
+
 // stageOverride applies a promotion, demotion, block or unblock to record and to its identity.
 func (o Operation) stageOverride(record *roster.Record) *protocol.Error {
 	writer, command, meeting := o.Writer, &o.ID.Command, o.Writer.Staged.GetMeeting()

@@ -124,8 +124,12 @@ func HoldsAdmission(writer *roster.Writer, leave *roster.Change, now eventloop.W
 	return former.endVersion > meeting.StartVersion && (meeting.IsLocked || meeting.HasWaitingRoom || former.record.IsAdmitted())
 }
 
-// HoldsHostPromotion reports whether identity, as it was at version, would join as a host with any token. That outlasts its leave in the log.
-func HoldsHostPromotion(writer *roster.Writer, identity string, version uint64, now eventloop.WallTime) bool {
-	override := writer.GetOverride(identity, writer.Staged.GetMeeting().StartVersion)
-	return override.PromotedRights.IsHost && override.Version < version && !writer.HasMeetingEnded(now)
+// HoldsPromotion reports whether a member of identity that had joined at version was promoted in the present meeting.
+// That outlasts its leave in the log, so a removal, a demotion and a block all find such an identity in its absence.
+func HoldsPromotion(writer *roster.Writer, identity string, version uint64, now eventloop.WallTime) bool {
+	staged := writer.Staged
+	override, leave := writer.GetOverride(identity, staged.GetMeeting().StartVersion), staged.FindIdentityLeave(identity)
+	// A restriction in its absence raises override.Version too.
+	hasJoinedSince := uint64(staged.FindIdentity(identity)) > version || leave != nil && uint64(leave.Record.ID) > version
+	return override.PromotedRights.HasAny() && (override.Version < version || !hasJoinedSince) && !writer.HasMeetingEnded(now)
 }

@@ -138,7 +138,7 @@ func (r *Room) concludeRequest(request *wire.AdminRequest, result roster.CallRes
 	r.enforceResult(request, result, reply)
 }
 
-// enforceResult answers request once the leaves up to result.Version are enforced. Only an end or a removal can have found a member.
+// enforceResult answers request once the leaves up to result.Version are enforced. A mute cannot have found a member.
 func (r *Room) enforceResult(request *wire.AdminRequest, result roster.CallResult, reply func(wire.AdminReply)) {
 	enforcedReply := reply
 	if result.WasAbsent {
@@ -150,7 +150,7 @@ func (r *Room) enforceResult(request *wire.AdminRequest, result roster.CallResul
 		r.writer.RunAfterCommit(func() { reply(wire.AdminReply{Error: result.Refusal}) })
 	case request.Action == wire.AdminEndRoom:
 		r.enforceEnd(result.Version, enforcedReply)
-	case request.Action == wire.AdminRemove:
+	case request.Action == wire.AdminRemove, request.Action == wire.AdminRunCommand && request.Identity != "":
 		r.enforceRestriction(newRestriction(request, result.Version), enforcedReply)
 	default:
 		r.enforceAbsence(request, reply)
@@ -194,7 +194,7 @@ func (r *Room) removeIdentity(request *wire.AdminRequest, reply func(wire.AdminR
 	// A former member's tokens are revoked too. A further delivery of request has the same WallTime, and so adds none.
 	record, leave := r.findTarget(request)
 	switch now := r.loop.GetWallTime(); {
-	case moderation.HoldsHostPromotion(r.writer, request.Identity, request.RosterVersion, now):
+	case moderation.HoldsPromotion(r.writer, request.Identity, request.RosterVersion, now):
 		record = cmp.Or(record, &roster.Record{Member: protocol.Member{Identity: request.Identity}})
 	case request.Command.SenderID != 0 && !wasPresent && leave != nil && !moderation.HoldsAdmission(r.writer, leave, now):
 		record = nil

@@ -41,7 +41,7 @@ func (r *Room) runStateCommand(request *wire.AdminRequest, first *roster.Change,
 			}
 		}
 		if refusal != nil && refusal.Code == protocol.ErrorNotFound && command.Action.GetSpec().IsRestriction {
-			r.enforceAbsence(request, reply)
+			r.restrictAbsentIdentity(request, operation, reply)
 			return
 		}
 		if refusal != nil {
@@ -53,13 +53,28 @@ func (r *Room) runStateCommand(request *wire.AdminRequest, first *roster.Change,
 	switch {
 	case operation.IsForAll():
 		r.completeCommandForAll(operation, first.Version, reply)
-	case command.Action == protocol.ActionStopRecording:
+	case command.Action == protocol.ActionStopRecording, command.Action.GetSpec().IsRestriction && first.Record.Identity != request.Identity:
+		// first only carries the command.
 		r.enforceRestriction(newRestriction(request, first.Version), reply)
 	case command.Action.GetSpec().IsRestriction:
 		r.enforceRestriction(newRestriction(request, first.Version, first.Record.ID), reply)
 	default:
 		r.confirmStoredCommand(reply)
 	}
+}
+
+// restrictAbsentIdentity answers a restriction that has found no member. As in removeIdentity, it takes effect if
+// the identity holds a promotion, and the server API gets ErrorNotFound in either case.
+func (r *Room) restrictAbsentIdentity(request *wire.AdminRequest, operation moderation.Operation, reply func(wire.AdminReply)) {
+	if !moderation.HoldsPromotion(r.writer, request.Identity, request.RosterVersion, r.loop.GetWallTime()) {
+		r.enforceAbsence(request, reply)
+		return
+	}
+	if !r.admitResult(request, request.NewAbsenceError(), reply) {
+		return
+	}
+	refusal := operation.StageForAbsentIdentity()
+	r.concludeRequest(request, roster.CallResult{Version: r.writer.Staged.GetVersion(), WasAbsent: request.Command.SenderID == 0, Refusal: refusal}, reply)
 }
 
 // completeCommandForAll brings each member up to operation, whose first change has firstVersion, and then answers it.
