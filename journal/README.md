@@ -197,6 +197,7 @@ An entry describes its own time, and [docs/](../docs) the present. An asterisk m
 - [Reports about media that led to no change](media-leads.md)
 - [Verdicts on the failover faults recorded at 7f5a4ee](recorded-failover-faults.md)
 - [Tests replaced with the upgrade and the store clock](replaced-tests-answers.md)
+- [Corrections of the checker for destroyed rooms](replaced-tests-destroyed-rooms.md)
 - [Replaced browser tests](replaced-tests-browser.md)
 - [Tests replaced when the store began to order data messages](replaced-tests-datalog.md)
 - [Tests replaced with exposure records](replaced-tests-enforcement.md)

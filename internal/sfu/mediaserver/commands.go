@@ -33,8 +33,7 @@ func (h *shard) postCommand(command mediaplane.Command) {
 	if queue.pending = append(queue.pending, command); len(queue.pending) == 1 {
 		h.runner.Post(h.runCommands)
 	}
-	switch command.(type) {
-	case mediaplane.PutSession, mediaplane.RemoveSession, mediaplane.CloseRoom:
+	if mediaplane.MayStopMedia(command) {
 		queue.hasRestriction.Store(true)
 	}
 }

@@ -76,6 +76,16 @@ func (c *rosterCheck) indexVisibility() {
 	}
 }
 
+// followsHiddenJoin reports whether entry promotes a viewer whose join nothing could show: other clients do not get it,
+// no earlier read lists the viewer, and there is no final read. The version of a join is its member's ID.
+func (c *rosterCheck) followsHiddenJoin(entry *logEntry, reads []*rosterOperation) bool {
+	member, version := entry.change.Member, entry.change.Version
+	isListed := slices.ContainsFunc(reads, func(read *rosterOperation) bool {
+		return read.version < version && slices.ContainsFunc(read.members, func(listed protocol.Member) bool { return listed.ID == member.ID })
+	})
+	return c.final == nil && entry.changesRole && !member.IsAudience && uint64(member.ID) < version && c.log.entries[uint64(member.ID)] == nil && !isListed
+}
+
 // checkView requires the form in which the client of subject must see a change, if it may see it at all.
 func (c *rosterCheck) checkView(subject *Subject, change protocol.RosterChange, at time.Duration) {
 	entry, viewerID := c.log.entries[change.Version], subject.Record.History.MemberID

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/curvato/steadycall/internal/testbed/scenario"
 	"github.com/curvato/steadycall/protocol"
@@ -76,5 +77,46 @@ func TestRosterWithAPromotion(t *testing.T) {
 			r.addCall(scenario.OperationPromote, http.StatusOK)
 			r.addRead(33*second, 4, r.FinalRosters[0].Members...)
 		}, "the read at"},
+	})
+}
+
+// newDestroyedPromotionRun is newPromotionRun in which the first roster of m1 has its promotion, and the room is destroyed at 40 s.
+func newDestroyedPromotionRun() *Run {
+	run := newPromotionRun()
+	history := &run.Records[1].History
+	history.JoinAckAt, history.SnapshotVersion, history.Snapshot, history.Changes = 31*second, 5, run.FinalRosters[0].Members, nil
+	run.addStoreLoss()
+	run.ExcusesDestroyedRooms, run.DestroyedRooms = true, map[int]time.Duration{0: 40 * second}
+	run.FinalRosters[0].Version, run.FinalRosters[0].Members, run.FinalRosters[0].Changes = 0, nil, nil
+	for _, record := range run.Records {
+		record.EndAt = 45 * second
+	}
+	return run
+}
+
+func TestPromotionInADestroyedRoom(t *testing.T) {
+	answerNotFound := func(r *Run, span Span) { r.APICalls[0].Span, r.APICalls[0].Status = span, http.StatusNotFound }
+	setMemberID := func(r *Run, id protocol.MemberID) {
+		r.Records[1].History.JoinAckAt = scenario.Forever
+		for _, index := range []int{0, 2, 3} {
+			changes := r.Records[index].History.Changes
+			changes[len(changes)-1].Change.Member.ID = id
+		}
+	}
+	checkRuns(t, PromiseRoster, newDestroyedPromotionRun, map[string]runTest{
+		"nobody saw the join":          {func(*Run) {}, ""},
+		"viewer is not answered":       {func(r *Run) { setMemberID(r, 2) }, ""},
+		"no request":                   {func(r *Run) { r.APICalls = nil }, "without a request"},
+		"404 after the loss":           {func(r *Run) { answerNotFound(r, Span{29 * second, 41 * second}) }, ""},
+		"404 before the loss":          {func(r *Run) { answerNotFound(r, Span{29 * second, 39 * second}) }, "without a request"},
+		"request after the promotion":  {func(r *Run) { answerNotFound(r, Span{35 * second, 41 * second}) }, "without a request"},
+		"ID is that of another member": {func(r *Run) { setMemberID(r, 3) }, "with kind join, expected update"},
+		"ID follows the promotion":     {func(r *Run) { setMemberID(r, 6) }, "presence before it is false"},
+		"join is requested too late":   {func(r *Run) { r.Records[1].History.JoinRequestAt = 20 * second }, "is ordered before"},
+		"viewer never requests a join": {func(r *Run) { r.Records[1].History.JoinRequestAt = 32 * second }, "before it was requested"},
+		"final read lacks the join": {func(r *Run) {
+			r.DestroyedRooms, r.FinalRosters = nil, newPromotionRun().FinalRosters
+			r.FinalRosters[0].Changes = slices.Delete(r.FinalRosters[0].Changes, 1, 2)
+		}, "presence before it is false"},
 	})
 }

@@ -20,7 +20,7 @@ func checkRoom(run *Run, roommates []*Subject, final *FinalRoster, calls []*APIC
 	checkRequests(room, calls, verdict)
 	checkMessages(run, roommates, verdict)
 	if lossAt, isDestroyed := run.DestroyedRooms[room.Index]; isDestroyed && run.ExcusesDestroyedRooms {
-		checkDestroyedRoom(run, roommates, final, lossAt, verdict)
+		checkDestroyedRoom(run, roommates, final, calls, lossAt, verdict)
 		checkRevivals(run, roommates, reads, final, verdict)
 		return
 	}

@@ -185,6 +185,12 @@ func (c *rosterCheck) listWrites(reads []*rosterOperation) []*rosterOperation {
 	joins := map[protocol.MemberID]protocol.RosterChange{}
 	for _, version := range c.log.versions {
 		entry := c.log.entries[version]
+		if _, hasJoined := joins[entry.change.Member.ID]; !hasJoined && c.followsHiddenJoin(entry, reads) {
+			join := protocol.RosterChange{Version: uint64(entry.change.Member.ID), Kind: protocol.ChangeJoin, Member: entry.change.Member}
+			join.Member.IsAudience = true
+			joins[join.Member.ID] = join
+			addWrite(join, entry.seenAt)
+		}
 		addWrite(entry.change, entry.seenAt)
 		if entry.change.Kind == protocol.ChangeJoin {
 			joins[entry.change.Member.ID] = entry.change

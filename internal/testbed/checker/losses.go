@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"net/http"
 	"slices"
 	"time"
 
@@ -72,11 +73,11 @@ func (r *Run) omitLostReads(roomIndex int, reads []FinalRoster) []FinalRoster {
 
 // checkDestroyedRoom checks a room whose latest roster lost its last copy at lossAt. The promises hold until then.
 // Afterwards, each client must end its call or agree with the final read, and a generation may repeat no version.
-func checkDestroyedRoom(run *Run, roommates []*Subject, final *FinalRoster, lossAt time.Duration, verdict *Verdict) {
+func checkDestroyedRoom(run *Run, roommates []*Subject, final *FinalRoster, calls []*APICall, lossAt time.Duration, verdict *Verdict) {
 	verdict.DestroyedRooms++
 	var truncated []*Subject
 	for _, subject := range roommates {
-		truncated = append(truncated, subject.truncateHistory(lossAt))
+		truncated = append(truncated, subject.truncateHistory(calls, lossAt))
 	}
 	newRosterCheck(run, truncated, verdict).checkHistories()
 
@@ -141,8 +142,8 @@ func checkVersionsAreUnique(run *Run, roommates []*Subject, verdict *Verdict) {
 	}
 }
 
-// truncateHistory returns a copy of s without the roster events that followed end.
-func (s *Subject) truncateHistory(end time.Duration) *Subject {
+// truncateHistory returns a copy of s without the roster events that followed end, and with the calls that may affect it by then.
+func (s *Subject) truncateHistory(calls []*APICall, end time.Duration) *Subject {
 	truncated := new(*s)
 	truncated.Record, truncated.restrictions = new(*s.Record), nil
 	truncated.Record.EndAt = min(s.Record.EndAt, end)
@@ -152,8 +153,13 @@ func (s *Subject) truncateHistory(end time.Duration) *Subject {
 			*at = scenario.Forever
 		}
 	}
-	for _, call := range s.restrictions {
-		if call.Start <= end {
+	for _, call := range calls {
+		// A later 404 describes the room without its copies, and so does not deny an earlier effect.
+		if call.End > end && call.Status == http.StatusNotFound && !call.mayAffect(s) {
+			call = new(*call)
+			call.Status = 0
+		}
+		if call.Start <= end && call.mayAffect(s) {
 			truncated.restrictions = append(truncated.restrictions, call)
 		}
 	}

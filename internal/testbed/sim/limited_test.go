@@ -2,10 +2,12 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/wire"
+	"github.com/curvato/steadycall/internal/sfu/mediaplane"
 	"github.com/curvato/steadycall/internal/testbed/checker"
 	"github.com/curvato/steadycall/internal/testbed/report"
 	"github.com/curvato/steadycall/internal/testbed/sim/cpu"
@@ -61,6 +63,23 @@ func TestUrgentInputOvertakesTheBacklogOfALimitedNode(t *testing.T) {
 	s.scheduler.RunFor(2 * time.Second)
 	checkRange(t, "start of the last ordinary input", ordinaryTime, 990*time.Millisecond, 1100*time.Millisecond)
 	checkRange(t, "start of the urgent input", urgentTime, 10*time.Millisecond, 30*time.Millisecond)
+}
+
+// TestRemovedSessionGetsNoAudioThatArrivesAfterTheCommand shows that order for the real worker.
+func TestRestrictionPrecedesTheDatagramsOfALimitedWorker(t *testing.T) {
+	for _, test := range []struct {
+		command             mediaplane.Command
+		expectedUnreadCount int
+	}{{mediaplane.RemoveSession{}, 1}, {mediaplane.PromoteRoom{}, 0}} {
+		w := newIdleCluster(t, "sfu_nodes: 1, node_cores: 0.5").nodes[0].instance.routers[0].host
+		var unreadCounts []int
+		now := w.loop.Now()
+		w.loop.NewTimer(w.thread.queueCommand(test.command, now, func() { unreadCounts = append(unreadCounts, len(w.socketBuffer)) })).SetAt(now)
+		w.socketBuffer = []datagram{{time: now, data: []byte{0}}}
+		if w.runPass(now); !slices.Equal(unreadCounts, []int{test.expectedUnreadCount}) {
+			t.Errorf("%T ran with %v unread datagrams, expected once with %d", test.command, unreadCounts, test.expectedUnreadCount)
+		}
+	}
 }
 
 // The CPU model of package controltest assumes this of the real workers.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/curvato/steadycall/internal/platform/eventloop"
@@ -27,6 +28,39 @@ type workerThread struct {
 	passTime    eventloop.Time
 	// chargedCount is the number of datagrams, sent or received, for which the thread has paid.
 	chargedCount uint64
+	// commands holds those that were sent since the latest pass, or after its start.
+	commands []queuedCommand
+}
+
+type queuedCommand struct {
+	sendTime     eventloop.Time
+	mayStopMedia bool
+	runOnce      func()
+}
+
+// queueCommand returns a function that calls run, unless runRestrictions has done so.
+func (t *workerThread) queueCommand(command mediaplane.Command, sendTime eventloop.Time, run func()) func() {
+	if _, isProbe := command.(mediaplane.Probe); isProbe {
+		return run
+	}
+	runOnce := sync.OnceFunc(run)
+	t.commands = append(t.commands, queuedCommand{sendTime, mediaplane.MayStopMedia(command), runOnce})
+	return runOnce
+}
+
+// runRestrictions precedes the datagrams of the pass at start. Like package mediaserver, it runs all commands that
+// were sent by then if one of them may stop media. Otherwise their timers run them after the datagrams.
+func (t *workerThread) runRestrictions(start eventloop.Time, hasDatagrams bool) {
+	dueCount, hasRestriction := 0, false
+	for ; dueCount < len(t.commands) && t.commands[dueCount].sendTime <= start; dueCount++ {
+		hasRestriction = hasRestriction || t.commands[dueCount].mayStopMedia
+	}
+	if hasRestriction && hasDatagrams {
+		for _, command := range t.commands[:dueCount] {
+			command.runOnce()
+		}
+	}
+	t.commands = slices.Delete(t.commands, 0, dueCount)
 }
 
 // runLimitedUntil runs the passes that start by end. Datagrams wait in the socket buffer while the thread is busy.
@@ -55,6 +89,7 @@ func (w *mediaWorker) runLimitedUntil(end eventloop.Time) {
 func (w *mediaWorker) runPass(start eventloop.Time) {
 	w.loop.SetNow(start)
 	readCount := min(len(w.socketBuffer), maxPacketsPerPass)
+	w.thread.runRestrictions(start, readCount > 0)
 	for index := range readCount {
 		w.loop.SetInputDelay(start.Sub(w.socketBuffer[index].time))
 		w.handleDatagram(&w.socketBuffer[index])

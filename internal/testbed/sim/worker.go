@@ -95,7 +95,11 @@ func (s workerSet) Send(workerIndex int, command mediaplane.Command) {
 	}
 	destination := s.instance.routers[workerIndex]
 	w := destination.host
-	w.loop.NewTimer(func() { destination.core.HandleCommand(command) }).SetAt(s.instance.loop.Now())
+	run := func() { destination.core.HandleCommand(command) }
+	if w.thread != nil {
+		run = w.thread.queueCommand(command, s.instance.loop.Now(), run)
+	}
+	w.loop.NewTimer(run).SetAt(s.instance.loop.Now())
 	*w.dueTime = min(*w.dueTime, s.instance.loop.Now())
 }
 
