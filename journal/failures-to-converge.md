@@ -20,11 +20,11 @@ No traced one lost a message or had a wrong roster. Seed 83400599 of the reduced
 |---|---|
 | 71027005 | [A bug](bugs/delayed-claim-supersedes-room.md), which is fixed |
 | 400510075 | [A bug](bugs/former-member-gets-snapshot.md), which is fixed |
-| 72031029 | The checker's error. A promotion took effect, every copy of its room was destroyed, and the request then got 404. The checker drops a 404 that began before the member's `joined`. |
-| 80400619, 400190014, 400310068 | Probably the checker's error. A viewer's join is visible to nobody if its promotion follows at once, and every copy of the room was destroyed before the final read could show it. |
-| 83400725 | Probably the simulator's error. A throttled node forwarded a frame that was captured 17 ms after a removal's answer. The real worker runs pending restrictions before each datagram, and the simulated one gets them as timers. That was read, not tested. |
+| 72031029 | The checker's error. The promotion was requested at 7.17 s, and the store had it as version 9 when every copy was destroyed at 8.15 s. The request got 404 at 12.4 s, which the checker took for proof that it had had no effect. |
+| 400310068, 400310182, 400630014, 80400619, 400190014 | The checker's error. A viewer's join is visible to no client if its promotion precedes its `joined`, and the room was destroyed before the final read. In the first three, a dump of the store before the loss had the join, with the member's ID as its version, and then the promotion. The other two need commit a75a902f, and pass there with the correction. |
+| 83400725 | The simulator's error. A throttled node forwarded a frame that was captured 17 ms after a removal's answer. The real worker runs pending restrictions before each datagram, and the simulated one ran them after its pass. At a75a902f the violation disappears if the real order applies only from the answer on, and stays if it applies only from 11 s on. |
 
-These three kinds are not corrected.
+All three kinds [are corrected](replaced-tests-destroyed-rooms.md).
 
 ## Leads that were no bug
 
@@ -33,4 +33,22 @@ These three kinds are not corrected.
 
 ## Members who vanish with a silent owner
 
-A gateway could keep asking for an owner after its last client has closed. That was rejected without a trial: a client that resumes on the owner's side of a partition looks the same, and the claim would time out a running call.
+Two changes let a standby take the room after 2.5 s of witnessed silence, although no client has answered it. Both were undone.
+
+| Attempt | The marked tests | Cost |
+|---|---|---|
+| For every room | Pass | A partition between regions times members out, so `TestPartitionBetweenRegionsTimesNobodyOutForTenMinutes` fails. |
+| Only within a region, and not for a spanning room | Pass | If a partition cuts off an owner with its gateway and clients, their running call loses its members after 34 s instead of 109 s. |
+
+The standbys have the same inputs in both cases. So each second by which a vanished member goes sooner is one by which a partition drops a live call sooner, and that is the worse error. A gateway that keeps asking for an owner after its last client has closed has the same ambiguity, and was not tried.
+
+## A leave behind the data budget
+
+The attempt made Go's `Leave` wait `MaxEndDelay` for its echoes, and then send the leave with its resume token. It ran in the marked test's scenario, where four members each send 19 messages of 3,000 bytes into a budget of 10,000 bytes a second.
+
+| | Time until the leave's answer | Messages that were unsent at the leave |
+|---|---|---|
+| Unchanged | 16.8 to 18.7 s | None |
+| The attempt | 6.0 s, since the room waits another 3 s | 14 of 76, and 36 more had no echo |
+
+It was undone. The test's limit of 5 s still fails, and the release documents that `Leave` waits until the messages are acknowledged. At that budget, a leave cannot be both prompt and complete. A caller already chooses with its context, whose end sends the leave at once.
