@@ -43,7 +43,7 @@ A loss without a delay never withholds a lowest layer, since it may be random. S
 ## What went wrong
 
 - An independent tester (a model) lengthened a route by 40 ms at 3% random loss, on processes. That counted as a full queue, each interval lowered the estimate to 85% of what was still sent, and all cameras stopped for 27 s.
-  A steady delay now needs over 10% loss, and becomes the new base [after 4 s](#several-rooms-on-one-link). The gap is 0.2 s.
+  A steady delay now needs over 10% loss, and becomes the new base [once withholding has not lowered it](#a-queue-is-what-drains). At 3% the gap is 0.2 s.
 - The same tester capped the path for 2 s, and had no video for 12.5 s, against 2.2 s without any control. Faster growth after a first congestion gave 4.8 s. Keeping the lowest layers for the first 2 s gave 2.4 s.
   A path that cannot carry even those now damages audio for that much longer.
 - A queue first needed 30 ms of delay. Behind a buffer of 20 ms the relay then kept its parity, sent 6.9 Mbps into 1.5, and stalled for 97%. With heavy loss, 10 ms now suffice.
@@ -94,3 +94,29 @@ What the relay never withholds is about 0.3 Mbps there, so no control helps. Few
 **Cost.** A jitter of 20 ms just before a step looks like a filling queue. If the longer route also loses 20%, cameras then stay on their fallback stream for most of the next minute, with 36 to 55% of stall, in five of six runs. Before, they stalled for 0 to 16%. A jitter of 5 ms has no such effect.
 
 **Open.** A channel that opens on a full queue has no lower delay to compare with, and sees only a loss. If three or four of five rooms do, they receive 82 to 92% of their audio in most runs, and less in the marked test. Withholding at a loss alone would bring back the cameras that random loss stops. A buffer of 15 ms is often taken for none.
+
+## A queue is what drains
+
+An independent tester (a model) broke the rule of the step both ways. A route that rose twice never equalled its first step, and a buffer of 25 to 30 ms fills in one step.
+
+One rule replaces it. While a queue looks severe, the delay is judged only once the lowest layers are withheld. If the lowest delay of each second then stays within 4 ms for 2 s, it is a route's. If it has fallen, it is a queue's, and becomes the base only after 10 s within 2 ms.
+
+Virtual time, three seeds (two for the options), on which the rule was tuned. The stall is of one camera without a fallback stream in 30 s.
+
+| Case | The step | Withhold for 2 s, compare nothing | Steady for 2 s after a step, else 4 s | Chosen |
+|---|---|---|---|---|
+| Audio, 5 rooms, 1 Mbps, 25 ms | 81 to 98% | Not run | 76 to 82% | 99.7 to 99.9% |
+| Audio, 5 rooms, 1.2 Mbps, 1 s | 98 to 100% | 17 to 28% | 100% | 98 to 100% |
+| Stall, 20 and then 60 ms longer, 15% loss | 26 to 27 s | 3.1 to 3.7 s | 5 to 6 s | 3.2 to 3.8 s |
+| Stall, 60 ms longer, 15% loss | 1.8 to 2.7 s | 3.2 to 3.6 s | 3.2 to 3.6 s | 3.2 to 3.8 s |
+| Stall, 15 ms longer, 12% loss | 0 to 0.3 s | 2.3 to 2.9 s | 2.3 to 2.9 s | 2.3 to 3.1 s |
+| Stall, 60 ms longer, 20% loss, 20 ms of jitter | 11 to 16 s | 13 to 18 s | 13 to 18 s | 13 to 18 s |
+
+The first guess was that the small queue had no time to drain. A trace on processes showed that it does drain, within 1.5 s, but refills in one step, because the link barely carries what is never withheld. The detector must therefore remember the fall.
+With 8 s within 4 ms after a fall, one of two runs on processes still had only 89% of its audio, from 16 s after the cap. That run was not traced.
+
+On processes, the tester's small buffers now have 99.8 to 100% of their audio in five runs, against 86 to 93%. Those runs still have up to nine rejoins, as does a buffer of 200 ms. The route with two steps has a gap of 2.7 to 2.8 s in three runs, against 26 s.
+
+**Cost.** A route that lengthens in one step and loses 15% has a gap of 2.5 s on processes instead of 0.4 to 1.1 s, and both clients without a fallback stream rejoin. While a limit is still certain from real congestion, such a route is recognized only after 10 s.
+
+**Open.** The case with jitter did not improve, and was not traced. It stalls for 5 s even without the longer route. A channel that opens on a full queue never has a certain limit, so this rule does not reach it.

@@ -12,6 +12,7 @@ import (
 	"github.com/curvato/steadycall/internal/media/pacer"
 	"github.com/curvato/steadycall/internal/media/rtppacket"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -215,5 +216,35 @@ func TestLongerRouteWithHeavyRandomLossKeepsTheLowestLayers(t *testing.T) {
 		if count := len(viewer.collectPictures(5 * time.Second)); count < 100 {
 			t.Errorf("sharp pictures in 5 s: expected at least 100, actual %d", count)
 		}
+	}
+}
+
+func TestVideoReturnsAfterALossyRouteLengthensInTwoSteps(t *testing.T) {
+	t.Parallel()
+	const measuredSeconds, maxStallSeconds = 15, 6
+	call := newSectionCall(t, "a", "b")
+	viewers := []*testClient{call.addViewer(1, call.addCamera(0), 180)}
+	call.loop.RunFor(4 * time.Second)
+	call.bottleneck.extraDelay = 20 * time.Millisecond
+	call.loop.RunFor(2 * time.Second)
+	call.regionLoss, call.bottleneck.extraDelay = 0.15, 60*time.Millisecond
+	if stallSeconds := measureStall(call, viewers, measuredSeconds*time.Second)[0] * measuredSeconds; stallSeconds > maxStallSeconds {
+		t.Errorf("stall: expected at most %d s, actual %.1f", maxStallSeconds, stallSeconds)
+	}
+}
+
+func TestVideoReturnsAfterALossyRouteWithJitterLengthens(t *testing.T) {
+	t.Parallel()
+	expectedfailure.Mark(t, "with 20 ms of jitter and 20% of loss, a longer route stalls a camera for about half of the time")
+	const measuredSeconds, maxStallSeconds, maxJitter = 30, 9, 20 * time.Millisecond
+	call, routeDelay := newSectionCall(t, "a", "b"), time.Duration(0)
+	viewers := []*testClient{call.addViewer(1, call.addCamera(0), 180)}
+	call.inspectDatagram = func(*sectionOwner, []byte) {
+		call.bottleneck.extraDelay = routeDelay + time.Duration(call.random.Float64()*float64(maxJitter))
+	}
+	call.loop.RunFor(6 * time.Second)
+	call.regionLoss, routeDelay = 0.2, 60*time.Millisecond
+	if stallSeconds := measureStall(call, viewers, measuredSeconds*time.Second)[0] * measuredSeconds; stallSeconds > maxStallSeconds {
+		t.Errorf("stall: expected at most %d s, actual %.1f", maxStallSeconds, stallSeconds)
 	}
 }

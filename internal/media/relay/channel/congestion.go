@@ -85,7 +85,7 @@ func (e *congestionEstimator) addReport(now, sendTime, arrivalTime eventloop.Tim
 		return
 	default:
 		e.minDelay = min(e.minDelay, delay)
-		if routeDelay, isLonger := e.route.addDelay(now, delay, e.getBaseDelay()); isLonger {
+		if routeDelay, isLonger := e.route.addDelay(now, delay, e.getBaseDelay(), e.wasSevere, e.limit.IsCertain); isLonger {
 			e.baseDelays = [2]time.Duration{routeDelay, routeDelay}
 			e.limit.IsCertain, e.queueTime, e.severeDuration = false, 0, 0
 		}
