@@ -46,7 +46,7 @@ const (
 // Period is a time in which a source had nothing to record, unless IsLost. Its times are capture times.
 type Period struct {
 	Start, End eventloop.Time
-	// IsLost revokes the other periods for this time, because the sender has sent packets that did not arrive.
+	// IsLost revokes the other periods for this time, because the sender has sent packets that arrived late or never.
 	IsLost bool
 	// FollowsFrame means that the period starts with a frame.
 	FollowsFrame bool

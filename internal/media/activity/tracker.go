@@ -26,6 +26,8 @@ type Tracker struct {
 	open Period
 	// frameEnd is the end of the latest frame, or 0.
 	frameEnd eventloop.Time
+	// provenTime is the latest that ExtendPeriod has taken.
+	provenTime eventloop.Time
 	// isInterrupted means that Interrupt has been called since that frame.
 	isInterrupted bool
 }
@@ -61,7 +63,18 @@ func (t *Tracker) ExtendPeriod(inputTime, provenTime eventloop.Time) {
 	if t.open.Start == 0 {
 		t.open = Period{Start: max(inputTime, t.frameEnd)}
 	}
-	t.open.End = max(t.open.End, provenTime)
+	t.open.End, t.provenTime = max(t.open.End, provenTime), max(t.provenTime, provenTime)
+}
+
+// revokeProofs takes a time in which the source has turned out to have sent something. Reports may have covered it.
+func (t *Tracker) revokeProofs(start, end eventloop.Time) {
+	if start >= t.provenTime || start >= end {
+		return
+	}
+	if last := len(t.ended) - 1; last >= 0 && t.ended[last].IsLost && start.Sub(t.ended[last].End).Abs() <= minPause {
+		start, t.ended = t.ended[last].Start, t.ended[:last]
+	}
+	t.AddPeriod(Period{Start: start, End: end, IsLost: true})
 }
 
 // Interrupt ends the open period, because the lack of frames proves nothing until the next call of ExtendPeriod.
@@ -88,8 +101,8 @@ func (t *Tracker) AddFrame(frame Frame) {
 	switch {
 	case frame.FollowsLoss:
 		// An interruption explains the loss. Without one, the packets may be from any time since the previous frame.
-		if !t.isInterrupted && t.open.End > t.frameEnd {
-			t.AddPeriod(Period{Start: max(t.frameEnd, t.open.Start), End: frame.Start, IsLost: true})
+		if !t.isInterrupted {
+			t.revokeProofs(max(t.frameEnd, t.open.Start), frame.Start)
 		}
 		t.open.End = min(t.open.End, frame.Start)
 		t.Interrupt()
@@ -103,6 +116,7 @@ func (t *Tracker) AddFrame(frame Frame) {
 		t.open.End = frame.End
 		return
 	}
+	t.revokeProofs(frame.Start, frame.End)
 	if t.open.NextChecksum = frame.Checksum; !frame.IsRegular {
 		t.AddPeriod(t.open)
 	}

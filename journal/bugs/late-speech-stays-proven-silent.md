@@ -1,0 +1,13 @@
+# A recording lacked speech before a pause, and listed no gap
+
+**Found by** an independent tester (a model), who read [the fix for a pause's edges](recording-loses-packet-beside-pause.md).
+
+**How it showed.** A Go speaker's speech ended in an outage of 200 to 400 ms. The file lacked up to 340 ms, without a gap, in 7 of 18 cases.
+
+**Cause.** The node had already reported that time as silent when the sender repaired the speech, too late for the recorder. Only packets that never arrived revoked a proof, and only before the first repaired one.
+
+**Fix.** Whatever turns out to have been sent before the latest proven time revokes the proofs of its own time, whether it arrives or not.
+
+**Cost.** None found. A late frame that still reaches the file is no gap.
+
+**Test.** `TestLateSpeechRevokesItsPartOfAReportedPause`. The tester's script lists every missing packet in all 18 cases.
