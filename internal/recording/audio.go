@@ -183,13 +183,23 @@ func (t *track) writeAudio(packet audioPacket) error {
 			return err
 		}
 	}
+	var skipped period
 	if packet.isNumberedAfter(previous) && packet.Sequence != previous.Sequence+1 {
-		t.edges.skips.addPeriod(previousEnd, t.endTime)
+		skipped = period{previousEnd, t.endTime}
+		// A file that lags behind the capture times gets no silence for a lost packet.
+		captureEnd := previous.captureTime + opus.GetDuration(previous.Data)
+		if pause <= maxAudioError && packet.captureTime-captureEnd >= duration/2 {
+			skipped = period{captureEnd, packet.captureTime}
+		}
+		t.edges.skips.addPeriod(skipped.start, skipped.end)
 	}
 	// A correction of the clock leaves a silence in which nothing is missing.
 	if !packet.continues(previous) || pause > maxProofDelay {
 		previousEnd = t.endTime
 	}
 	t.written.addPeriod(previousEnd, t.endTime+duration)
+	if pause <= maxAudioError && skipped.end > skipped.start {
+		t.written = t.written.subtract(periodSet{skipped})
+	}
 	return t.writeFrame(webm.Frame{Time: t.endTime, Duration: duration, Data: packet.Data})
 }

@@ -120,3 +120,23 @@ func TestLateSpeechTakesTheCorrectedClockOfANewOwner(t *testing.T) {
 		}
 	}
 }
+
+func TestLostPacketIsAGapWhileTheFileLagsBehindTheClock(t *testing.T) {
+	const stepTime, lossTime = 3 * time.Second, 4 * time.Second
+	for lag := -maxAudioError; lag <= maxAudioLag; lag += 5 * time.Millisecond {
+		f := startFixture(t, speaker)
+		f.runFor(4*time.Second, func() {
+			audio := newAudio(1, f.now)
+			if f.now >= stepTime {
+				audio.CaptureTime = audio.CaptureTime.Add(-lag)
+			}
+			if f.now != lossTime {
+				f.addInput(audio)
+			}
+		})
+		gaps, lost := f.finishRecording().Tracks[0].Gaps, (lossTime - lag + frameInterval/2).Milliseconds()
+		if len(gaps) != 1 || gaps[0].StartMillis > lost || gaps[0].EndMillis < lost || gaps[0].EndMillis-gaps[0].StartMillis > 40 {
+			t.Errorf("lag %s: the gaps are %v, expected one of at most 40 ms around %d ms", lag, gaps, lost)
+		}
+	}
+}
