@@ -3,7 +3,7 @@ import { test } from 'node:test';
 import { setImmediate as runPendingTasks } from 'node:timers/promises';
 import { Devices } from '../../web/meeting/devices.js';
 import { findReachableAddress, importDisabledSources, listEnabledSources } from '../../web/meeting/link.js';
-import { Room } from '../../web/sdk/index.js';
+import { Room, SteadycallError } from '../../web/sdk/index.js';
 import { FakeAudioOutputs } from './fake-audio-outputs.js';
 import './fake-browser.js';
 
@@ -91,6 +91,29 @@ test("reopenChoices opens this tab's devices, whatever another tab has saved", a
     mock.calls.map((call) => call.arguments[0]),
     ['camera'],
   );
+});
+
+test('reopenChoices omits a device that has failed or was unplugged, unless another has replaced it', async (context) => {
+  for (const fault of ['failure', 'disconnection', 'replacement', 'waiting room']) {
+    installPage(LINK);
+    localStorage.setItem('camera', 'off');
+    const room = new Room();
+    const { mock } = context.mock.method(room.localParticipant, 'setSourceEnabled', async () => {
+      if (fault === 'failure') throw new DOMException('The device is in use.', 'NotReadableError');
+      if (fault === 'waiting room') throw new SteadycallError('forbidden', 'the token lacks the right to publish');
+    });
+    const devices = new Devices(room, () => {});
+    await devices.restoreChoices();
+    const track = /** @type {any} */ ({ mediaStreamTrack: new EventTarget() });
+    if (fault === 'disconnection' || fault === 'replacement') {
+      room.emit('localTrackChanged', 'microphone', track);
+      track.mediaStreamTrack.dispatchEvent(new Event('ended'));
+      room.emit('localTrackChanged', 'microphone', fault === 'replacement' ? track : undefined);
+    }
+    mock.resetCalls();
+    await devices.reopenChoices();
+    assert.equal(mock.callCount(), fault === 'replacement' || fault === 'waiting room' ? 1 : 0, fault);
+  }
 });
 
 test('a choice lasts for the page if the browser blocks site data', () => {

@@ -136,6 +136,8 @@ export class Devices {
           : { audio: true };
       if (!isEnabled || isLatest()) await local.setSourceEnabled(source, isEnabled, constraints);
     } catch (error) {
+      // The waiting room forbids every source, and the admission reopens it.
+      if (isLatest() && Object(error).code !== 'forbidden') this.#chosenSources.delete(source);
       if (isLatest()) this.#reportProblem(source, describeCaptureError(source, error));
     }
     if (isLatest()) this.#startingRequests.delete(source);
@@ -165,8 +167,14 @@ export class Devices {
     // A screen's track ends when the user stops sharing through the browser's own control.
     if (source !== 'screen') {
       const message = describeDisconnection(source);
-      if (track && this.#problems.get(source) === message) this.#reportProblem(source, describeReplacement(source));
-      track?.addEventListener('ended', () => this.#reportProblem(source, message));
+      if (track && this.#problems.get(source) === message) {
+        this.#chosenSources.add(source);
+        this.#reportProblem(source, describeReplacement(source));
+      }
+      track?.addEventListener('ended', () => {
+        this.#chosenSources.delete(source);
+        this.#reportProblem(source, message);
+      });
     }
     void this.#render();
   }
