@@ -1,19 +1,19 @@
 package generation
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"github.com/curvato/steadycall/internal/cluster/registry"
 	"github.com/curvato/steadycall/internal/cluster/roster"
+	"github.com/curvato/steadycall/internal/cluster/schema"
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 )
 
 const (
-	// An incomplete header that has stayed unchanged for abandonedRoomTimeout and restorationQuietPeriod ends its room.
-	// A holder needs up to ReportRepeatInterval to read it, and then waits 2 to 3.5 s for the node that wrote it.
+	// Incomplete headers end their rooms once none of them has changed for abandonedRoomTimeout and restorationQuietPeriod.
+	// A holder needs up to ReportRepeatInterval to read them, and then waits 2 to 3.5 s for each maxWriteCount of them.
 	abandonedRoomTimeout = 4 * time.Second
 	// restorationQuietPeriod follows the last incomplete header, so that a later copy can replace the one that has completed it.
 	restorationQuietPeriod = 2 * time.Second
@@ -28,17 +28,19 @@ type wait struct {
 	target                               roster.ReportTarget
 	hasWrittenRegistry, hasWrittenCopies bool
 	hasWrittenTombstones, hasReported    bool
-	// incompleteTimes has, by its encoding, when a gateway first read each incomplete header.
-	incompleteTimes map[string]eventloop.Time
+	// incomplete has the incomplete headers of a gateway's latest scan, which are unchanged since incompleteTime.
+	incomplete     []roster.Header
+	incompleteTime eventloop.Time
 	// quietEndTime is 0 unless it has read one.
 	quietEndTime eventloop.Time
 }
 
 func (g *Guard) startWait(record Record) {
-	w := &wait{incompleteTimes: map[string]eventloop.Time{}}
+	w := &wait{}
 	w.registryPoll = g.newRegistryPoll(record.ID, func() bool { return g.wait == w })
 	w.target = roster.ReportTarget{
 		Store: reportStore{g.GetUnguarded(), record.newWaitingCondition()}, StartRevision: record.StartRevision,
+		IncompletePuts: []store.Operation{schema.NewPut(schema.WaitingGenerationKey, record.ID)},
 	}
 	g.wait = w
 	g.config.Logger.Error("the store may have lost committed data; joins and leaves wait until every node has reported its rooms",
@@ -125,12 +127,12 @@ func (w *wait) endUnprovenRooms(done func(error)) {
 // mayBeRestoring takes the result of a scan. Nothing else awaits a repeated report.
 func (w *wait) mayBeRestoring(incomplete []roster.Header) bool {
 	now := w.guard.config.Loop.Now()
-	for _, header := range incomplete {
-		w.incompleteTimes[header.Encoded] = cmp.Or(w.incompleteTimes[header.Encoded], now)
-		if now.Sub(w.incompleteTimes[header.Encoded]) < abandonedRoomTimeout {
-			w.quietEndTime = eventloop.Never
-			return true
-		}
+	if !slices.EqualFunc(incomplete, w.incomplete, func(a, b roster.Header) bool { return a.Encoded == b.Encoded }) {
+		w.incomplete, w.incompleteTime = incomplete, now
+	}
+	if len(incomplete) > 0 && now.Sub(w.incompleteTime) < abandonedRoomTimeout {
+		w.quietEndTime = eventloop.Never
+		return true
 	}
 	w.quietEndTime = min(w.quietEndTime, now.Add(restorationQuietPeriod))
 	return now < w.quietEndTime
@@ -138,6 +140,22 @@ func (w *wait) mayBeRestoring(incomplete []roster.Header) bool {
 
 // openGeneration ends the wait. Several gateways may run it at once.
 func (w *wait) openGeneration(done func(error)) {
+	read := store.Transaction{Then: []store.Operation{{Kind: store.Get, Key: schema.WaitingGenerationKey}}}
+	w.target.Execute(read, func(result store.Result, err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		// Each write of an incomplete header raises this revision, so none can commit between the scan and the opening.
+		isUnchanged := store.Condition{Key: schema.WaitingGenerationKey}
+		if entries := result.Entries[0]; len(entries) > 0 {
+			isUnchanged.Revision = entries[0].Revision
+		}
+		w.openGenerationIf(isUnchanged, done)
+	})
+}
+
+func (w *wait) openGenerationIf(condition store.Condition, done func(error)) {
 	g := w.guard
 	w.endUnprovenRooms(func(err error) {
 		if err != nil {
@@ -150,12 +168,13 @@ func (w *wait) openGeneration(done func(error)) {
 			if record.IsWaiting {
 				record.IsWaiting, record.MinIssueMillis = false, startTime.ToStandard().UnixMilli()
 			}
-		}, done)
+		}, done, condition)
 	})
 }
 
 // updateRecord applies change to the stored record of the generation id. The Guard has read the result when done is called.
-func (g *Guard) updateRecord(id string, change func(*Record), done func(error)) {
+// With conditions, a conflict is not retried, and done gets ErrPending.
+func (g *Guard) updateRecord(id string, change func(*Record), done func(error), conditions ...store.Condition) {
 	stored := g.tracker.GetRecord()
 	if stored.ID != id {
 		done(ErrPending)
@@ -168,17 +187,21 @@ func (g *Guard) updateRecord(id string, change func(*Record), done func(error)) 
 		done(nil)
 		return
 	}
+	write.If = append(write.If, conditions...)
 	g.GetUnguarded().Execute(write, func(written store.Result, err error) {
 		if err != nil {
 			done(err)
 			return
 		}
 		g.executeRead(store.Transaction{}, func(_ store.Result, _ Observation, err error) {
-			if err != nil || written.HasSucceeded {
+			switch {
+			case err != nil || written.HasSucceeded:
 				done(err)
-				return
+			case len(conditions) > 0:
+				done(ErrPending)
+			default:
+				g.updateRecord(id, change, done)
 			}
-			g.updateRecord(id, change, done)
 		})
 	})
 }

@@ -113,7 +113,7 @@ func markReported(target store.Store, stored Header, done func(error)) {
 	})
 }
 
-func replaceRoom(loop *eventloop.Loop, target store.Store, stored Header, source *Copy, done func(error)) {
+func replaceRoom(loop *eventloop.Loop, target ReportTarget, stored Header, source *Copy, done func(error)) {
 	w := &restoreWriter{loop: loop, target: target, stored: stored, header: source.Header, log: source.Log, done: done}
 	room := w.header.Room
 	if !w.header.IsStored() {
@@ -173,7 +173,7 @@ func listMemberWrites(loop *eventloop.Loop, stored []store.Entry, source *Copy, 
 // earlier transaction carries an incomplete header, which excludes readers and other writers.
 type restoreWriter struct {
 	loop           *eventloop.Loop
-	target         store.Store
+	target         ReportTarget
 	stored, header Header
 	operations     []store.Operation
 	// log is encoded one batch at a time. mustDeleteLog means that operations has a deletion which no put of it may share a transaction with.
@@ -183,11 +183,12 @@ type restoreWriter struct {
 }
 
 func (w *restoreWriter) writeNextBatch() {
-	count := min(len(w.operations), store.MaxOperations-1)
+	maxCount := store.MaxOperations - 1 - len(w.target.IncompletePuts)
+	count := min(len(w.operations), maxCount)
 	batch := slices.Clone(w.operations[:count])
 	w.operations = w.operations[count:]
 	// Newest first, so that an abandoned restoration leaves the end of the log.
-	for ; !w.mustDeleteLog && len(w.log) > 0 && len(batch) < store.MaxOperations-1; w.log = w.log[:len(w.log)-1] {
+	for ; !w.mustDeleteLog && len(w.log) > 0 && len(batch) < maxCount; w.log = w.log[:len(w.log)-1] {
 		change := w.log[len(w.log)-1]
 		batch = append(batch, schema.NewPut(getLogKey(w.header.Room, change.Version), change))
 	}
@@ -196,6 +197,7 @@ func (w *restoreWriter) writeNextBatch() {
 	if len(w.operations)+len(w.log) > 0 {
 		next.IsIncomplete, next.WriteTime = true, max(w.loop.Now(), w.stored.WriteTime+1)
 		next.encode()
+		batch = append(batch, w.target.IncompletePuts...)
 	}
 	w.executeBatch(next, store.Transaction{
 		If: newHeaderCondition(w.stored), Then: append(batch, next.newPut()), Else: []store.Operation{newHeaderGet(next.Room)},

@@ -18,6 +18,8 @@ type ReportTarget struct {
 	StartRevision int64
 	// Address is that of the node that reports.
 	Address string
+	// IncompletePuts are added to each transaction that writes an incomplete header.
+	IncompletePuts []store.Operation
 }
 
 // EndUnprovenRooms raises the loss floor above known and every stored room. It then empties each room whose members
