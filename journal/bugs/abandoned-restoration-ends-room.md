@@ -23,4 +23,6 @@ So a copy of an earlier version than the abandoned one waits 1.5 s longer, and a
 
 **Cost.** Joins wait about 5 s longer after such a crash, or 6 s if no current copy remains. They wait 2 s more for each further 16 incomplete rooms of one standby. During a wait, a node reads the headers of its failed owners' rooms each second.
 
+**Open.** A current standby that pauses for longer than the timeout is too late. That has a marked test.
+
 **Tests.** `abandoned_restoration_test.go` in `internal/sfu/control`, and `owner-crashes-during-restoration.yaml` of the search.

@@ -11,6 +11,7 @@ import (
 	"github.com/curvato/steadycall/internal/cluster/store"
 	"github.com/curvato/steadycall/internal/cluster/store/memstore"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/internal/testbed/sim/controltest"
 )
 
@@ -110,6 +111,24 @@ func TestOutdatedStandbyDoesNotWinTheRestorationOfAnIncompleteRoom(t *testing.T)
 				t.Fatalf("the header is %+v, expected a complete one with 3 members", header)
 			}
 		})
+	}
+}
+
+func TestPausedStandbyWinsTheRestorationOfAnIncompleteRoom(t *testing.T) {
+	expectedfailure.Mark(t, "the generation awaits a repeated report only for a timeout")
+	t.Parallel()
+	c := controltest.New(t, controltest.Options{})
+	c.StartRoom(room, 2)
+	owner, standbys := c.ListOwners(room)[0], c.ListStandbys(room)
+	owner.SetBlockedPeers(standbys[0])
+	c.WaitUntil(100*time.Millisecond, "a third member joins", c.NewClient(room).Start().IsConfirmed)
+	interruptRestoration(c, owner, owner)
+	standbys[1].SetPaused(true)
+	c.Loop.RunFor(8 * time.Second)
+	standbys[1].SetPaused(false)
+	c.Loop.RunFor(5 * time.Second)
+	if header := c.ReadHeader(room); header.MemberCount != 3 {
+		t.Fatalf("the header is %+v, expected 3 members", header)
 	}
 }
 
