@@ -30,12 +30,13 @@ func (w *OwnerWatch) advanceContactProof() {
 }
 
 // hasContactProof reports whether the owner's silence cannot be due to a partition around this node.
-func (w *OwnerWatch) hasContactProof() bool {
+// With skipsBackoff, it may be due to one that has just ended.
+func (w *OwnerWatch) hasContactProof(skipsBackoff bool) bool {
 	c := w.cluster
 	if c.Monitor.GetRunningTime() < c.backoffEndTime || w.mayBeCutOff() {
 		return false
 	}
-	return w.proofTime.Sub(w.doubtTime) <= MaxProofDelay+c.Monitor.GetMaxRoundTrip() ||
+	return skipsBackoff || w.proofTime.Sub(w.doubtTime) <= MaxProofDelay+c.Monitor.GetMaxRoundTrip() ||
 		c.Loop.Now().Sub(w.proofTime) >= getBackoffDelay(w.proofTime.Sub(w.answeredTime))
 }
 

@@ -99,6 +99,17 @@ func (c *Cluster) listRegionPeers(region string) []*liveness.Peer {
 
 func (w *OwnerWatch) getRegion() string { return w.cluster.getRegion(w.peer.Address) }
 
+// isInOnlyOtherRegion reports whether the owner is in another region, and no third region has a node.
+func (w *OwnerWatch) isInOnlyOtherRegion() bool {
+	c, region := w.cluster, w.getRegion()
+	for _, node := range c.Registry.ListNodes() {
+		if node.Region != c.Region && node.Region != region {
+			return false
+		}
+	}
+	return region != c.Region
+}
+
 // mayBeBeyondPartition reports whether the owner is in another region, and nothing there has confirmed its failure.
 func (w *OwnerWatch) mayBeBeyondPartition() bool {
 	return w.getRegion() != w.cluster.Region && !w.isRecent(w.regionVerdictTime) && !w.hasClientReport()

@@ -61,7 +61,8 @@ func (r *Replica) HandleReplication(message *wire.Replication) {
 func (r *Replica) advance(evidence ownerEvidence, store StoreState) Verdict {
 	w, peer := r.watch, r.watch.peer
 	// These ages include this node's own pauses, during which it may have been replaced.
-	if w.cluster.Loop.Now().Sub(min(r.replicationTime.Add(ReplicationInterval), max(peer.AnsweredTime, w.startTime))) > GrantLifetime {
+	grantAge := w.cluster.Loop.Now().Sub(min(r.replicationTime.Add(ReplicationInterval), max(peer.AnsweredTime, w.startTime)))
+	if grantAge > GrantLifetime {
 		return r.advanceExpiredGrant(store)
 	}
 	hasRestarted := r.hasOwnerRestarted()
@@ -71,7 +72,7 @@ func (r *Replica) advance(evidence ownerEvidence, store StoreState) Verdict {
 	hasFailed := isCertain || isReported
 	if isSilent && !hasFailed {
 		w.advanceContactProof()
-		hasFailed = w.hasContactProof()
+		hasFailed = w.hasContactProof(r.mustSkipBackoff(grantAge))
 	}
 	needsProof := (evidence.isDead || isSilent) && !hasRestarted && !r.hasMedia()
 	r.isAwaitingProof = needsProof || r.isAwaitingProof && evidence.isSuspected
@@ -99,6 +100,12 @@ func (r *Replica) advance(evidence ownerEvidence, store StoreState) Verdict {
 		r.CheckClients()
 	}
 	return Wait
+}
+
+// mustSkipBackoff reports whether a further wait for the owner's connection could leave the room split for a whole partition.
+// With nodes in two regions only the store gives a proof, and a late one may follow its election instead of a partition's end.
+func (r *Replica) mustSkipBackoff(grantAge time.Duration) bool {
+	return r.isSpanning && grantAge >= maxBackoffGrantAge && r.watch.isInOnlyOtherRegion() && r.watch.mayBeBeyondPartition()
 }
 
 func (r *Replica) hasOwnerRestarted() bool {

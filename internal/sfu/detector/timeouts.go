@@ -74,6 +74,8 @@ const (
 const (
 	// MaxBackoffPeriod bounds the wait for TCP, which after a partition retransmits up to as long as that lasted.
 	MaxBackoffPeriod = 2 * time.Second
+	// maxBackoffGrantAge ends that wait where Replica.mustSkipBackoff applies. It leaves time to renew a proof within GrantLifetime.
+	maxBackoffGrantAge = GrantLifetime - EvidenceLifetime
 	// backoffMargin covers TCP's first timeout of 200 ms, which adds to that time, and the reply to the retransmission.
 	backoffMargin = 300 * time.Millisecond
 	// MaxProofDelay is the time after which a proof of majority may have waited for a partition to heal.
