@@ -69,6 +69,11 @@ func findNextAbsence(parts []reasonChange) *reasonChange {
 	return nil
 }
 
+// mayAwaitProof reports whether unproven is too recent for a proof of silence, and is not known to be lost.
+func (c *coverage) mayAwaitProof(unproven period, now time.Duration) bool {
+	return now-unproven.start < maxProofDelay && !c.lost.overlaps(unproven) && !c.edges.listLosses().overlaps(unproven)
+}
+
 // listGaps returns those until now in ascending order, and the periods of Track.Unproven. getReason names a period in
 // which media was expected.
 func (c *coverage) listGaps(now time.Duration, isVideo bool, getReason func(period) GapReason) (_ []Gap, edges []Period) {
@@ -88,7 +93,7 @@ func (c *coverage) listGaps(now time.Duration, isVideo bool, getReason func(peri
 				// The node notices the end of a source before the roster shows it.
 				part.reason = absence.reason
 			case part.reason != "":
-			case isShort && len(parts) == 2 && (next.time == now || part.time == startTime && !isVideo):
+			case isShort && len(parts) == 2 && (next.time == now || !isVideo && (part.time == startTime || c.mayAwaitProof(unproven, now))):
 				// The proof is still on its way, or the member's session was still connecting.
 				if edge := (Period{part.time.Milliseconds(), next.time.Milliseconds()}); edge.EndMillis > edge.StartMillis {
 					edges = append(edges, edge)

@@ -250,3 +250,16 @@ func TestStartOfAStreamTakesItsCorrectedClock(t *testing.T) {
 		t.Errorf("%d packets are in the file, expected 100", count)
 	}
 }
+
+// The pause ends with a packet before its proof has arrived.
+func TestPauseInTheLastSecondIsUnproven(t *testing.T) {
+	c := coverage{reasons: []reasonChange{{}}, written: periodSet{{0, 4600 * time.Millisecond}, {4800 * time.Millisecond, 5 * time.Second}}}
+	getReason := func(period) GapReason { return GapLost }
+	if gaps, edges := c.listGaps(5*time.Second, false, getReason); len(gaps) > 0 || !slices.Equal(edges, []Period{{4600, 4800}}) {
+		t.Errorf("the gaps are %v and the unproven periods %v, expected only the unproven 4600 to 4800", gaps, edges)
+	}
+	c.lost.addPeriod(4600*time.Millisecond, 4800*time.Millisecond)
+	if gaps, _ := c.listGaps(5*time.Second, false, getReason); !slices.Equal(gaps, []Gap{{4600, 4800, GapLost}}) {
+		t.Errorf("after a reported loss the gaps are %v, expected 4600 to 4800", gaps)
+	}
+}

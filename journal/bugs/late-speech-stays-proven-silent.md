@@ -11,3 +11,8 @@
 **Cost.** None found. A late frame that still reaches the file is no gap.
 
 **Test.** `TestLateSpeechRevokesItsPartOfAReportedPause`. The tester's script lists every missing packet in all 18 cases.
+
+## What the next tester found
+
+- **A second outage in the pause** was taken as the explanation of the missing packets. Their duration after the previous frame is now revoked too. Revoking the whole pause, as without an outage, would turn a long silence into a gap. The cost is a false gap of that duration if the packets were really from the outage. Test: `TestLostEndOfSpeechIsNotProvenQuietAfterALaterOutage`.
+- **A mute or leave in the pause** hides the loss, since only a later packet reveals it. That stays open, with a marked test. The node would have to compare the packet count of the sender's reports before each proof, which was not tried.

@@ -88,6 +88,8 @@ type Frame struct {
 	Start, End eventloop.Time
 	// FollowsLoss means that packets since the previous frame are missing for good.
 	FollowsLoss bool
+	// LostDuration estimates the audio in those packets.
+	LostDuration time.Duration
 	// IsQuiet means that a recording may lack the frame.
 	IsQuiet bool
 	// IsRegular means that the time since the previous frame needs no proof.
@@ -100,8 +102,11 @@ type Frame struct {
 func (t *Tracker) AddFrame(frame Frame) {
 	switch {
 	case frame.FollowsLoss:
-		// An interruption explains the loss. Without one, the packets may be from any time since the previous frame.
-		if !t.isInterrupted {
+		// The packets may be from any time since the previous frame. After an interruption, they are from that, or have
+		// continued the previous frame.
+		if t.isInterrupted {
+			t.revokeProofs(t.frameEnd, min(t.frameEnd.Add(frame.LostDuration), frame.Start))
+		} else {
 			t.revokeProofs(max(t.frameEnd, t.open.Start), frame.Start)
 		}
 		t.open.End = min(t.open.End, frame.Start)

@@ -13,6 +13,7 @@ import (
 	"github.com/curvato/steadycall/internal/media/rtppacket"
 	"github.com/curvato/steadycall/internal/platform/eventloop"
 	"github.com/curvato/steadycall/internal/sdk/uplink"
+	"github.com/curvato/steadycall/internal/testbed/expectedfailure"
 	"github.com/curvato/steadycall/protocol"
 )
 
@@ -99,6 +100,36 @@ func TestPausesAreProvenAndOutagesAreNot(t *testing.T) {
 			}
 		})
 	}
+}
+
+// loseEndOfSpeech drops the last 200 ms of a speaker's speech, and calls next 1.3 s into the pause.
+func loseEndOfSpeech(t *testing.T, next func(speaker *testClient, isSpeaking *bool)) {
+	call, isSpeaking := newTestCall(t), true
+	speaker := call.addPausingSpeaker(&isSpeaking)
+	recorder := call.addClient(clientConfig{capabilities: datedRecorderCapabilities, up: goodLink, down: goodLink})
+	recorder.acceptsAnyMedia = true
+	call.loop.RunFor(2 * time.Second)
+	speaker.interceptRTP = func([]byte) []byte { return nil }
+	recorder.expectQuiet(speaker, activity.Microphone, 200*time.Millisecond, false)
+	isSpeaking = false
+	call.loop.RunFor(1300 * time.Millisecond)
+	speaker.interceptRTP = nil
+	next(speaker, &isSpeaking)
+}
+
+func TestLostEndOfSpeechIsNotProvenQuietAfterALaterOutage(t *testing.T) {
+	loseEndOfSpeech(t, func(speaker *testClient, isSpeaking *bool) {
+		speaker.dropsRTCP = true
+		speaker.call.loop.RunFor(700 * time.Millisecond)
+		speaker.dropsRTCP = false
+		speaker.call.loop.RunFor(time.Second)
+		*isSpeaking = true
+	})
+}
+
+func TestLostEndOfSpeechIsNotProvenQuietAfterAMute(t *testing.T) {
+	expectedfailure.Mark(t, "only a later audio packet reveals a loss")
+	loseEndOfSpeech(t, func(speaker *testClient, _ *bool) { speaker.participant.SetPublishing(protocol.Publishing{}) })
 }
 
 func TestSpeechThatIsSentLateIsNotProvenQuiet(t *testing.T) {

@@ -150,9 +150,10 @@ func (s *sourceActivity) addAudioFrames(now eventloop.Time, m *Microphone) (isSe
 		if s.missingTime = cmp.Or(s.missingTime, now); followsLoss && now.Sub(s.missingTime) < audioRepairTimeout && highest-sequence < AudioHistorySize/2 {
 			return false
 		}
+		duration := opus.GetDuration(f.Data)
 		s.AddFrame(activity.Frame{
-			Start: f.CaptureTime, End: f.CaptureTime.Add(opus.GetDuration(f.Data)), FollowsLoss: followsLoss, IsQuiet: f.isQuiet,
-			Checksum: activity.ComputeChecksum(f.Data),
+			Start: f.CaptureTime, End: f.CaptureTime.Add(duration), FollowsLoss: followsLoss, IsQuiet: f.isQuiet,
+			LostDuration: time.Duration(sequence-s.sequence-1) * duration, Checksum: activity.ComputeChecksum(f.Data),
 		})
 		s.sequence, s.missingTime = sequence, 0
 		s.sampleDelay(now.Sub(f.CaptureTime))
