@@ -53,7 +53,7 @@ K5, K13 and K15 cannot be fixed, short of refusing earlier SDKs. K65 was no bug.
 | The second run at full size | 2 | The far standbys' spread is fixed. The slow claims are improved only in the model. |
 | The fixes of the store's restoration, the relay and call records | 4, of which 2 are regressions | Fixed. A paused standby can still miss a restoration. |
 | The later fixes, and the changed tests | 2, and one deleted test | One is fixed, and the test is restored. A slow election can still split a call between only two regions. |
-| The last fixes | 2, in recordings | One is fixed, and one partly. |
+| The last fixes | 3 in recordings, of which 1 is a regression | Partly fixed. Rare false gaps remain, and so does a loss before a mute. |
 | [A long search](last-findings-of-the-long-search.md) | 2 wrong answers, and many misses of promises 3 and 4 | The wrong answers are fixed. |
 
 ## Leads

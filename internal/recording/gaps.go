@@ -16,6 +16,8 @@ const (
 	// maxProofDelay is the longest that the proof of a silence takes without a fault. It also covers the distance between
 	// a source's true start or end and the roster's.
 	maxProofDelay = time.Second
+	// minLossDuration is that of the shortest packet. A shorter remainder of a revocation is an error of its times.
+	minLossDuration = 10 * time.Millisecond
 )
 
 // coverage is what is known of each moment of one source.
@@ -78,7 +80,8 @@ func (c *coverage) mayAwaitProof(unproven period, now time.Duration) bool {
 // which media was expected.
 func (c *coverage) listGaps(now time.Duration, isVideo bool, getReason func(period) GapReason) (_ []Gap, edges []Period) {
 	gaps, startTime := []Gap{}, c.reasons[0].time
-	for _, unproven := range (periodSet{{startTime, now}}).subtract(c.written).subtract(c.quiet.subtract(c.lost).subtract(c.edges.listLosses())) {
+	lost := slices.DeleteFunc(slices.Clone(c.lost.subtract(c.written)), func(lost period) bool { return lost.end-lost.start < minLossDuration })
+	for _, unproven := range (periodSet{{startTime, now}}).subtract(c.written).subtract(c.quiet.subtract(lost).subtract(c.edges.listLosses())) {
 		parts := append(c.splitByReason(unproven), reasonChange{time: unproven.end})
 		// onTime is when the source has come on within the period, or is -1.
 		onTime := time.Duration(-1)

@@ -263,3 +263,16 @@ func TestPauseInTheLastSecondIsUnproven(t *testing.T) {
 		t.Errorf("after a reported loss the gaps are %v, expected 4600 to 4800", gaps)
 	}
 }
+
+// The node and the file date a repaired packet a few milliseconds apart.
+func TestRevocationForAPacketThatTheFileHasIsNoGap(t *testing.T) {
+	for lostEnd, expected := range map[time.Duration][]Gap{2005 * time.Millisecond: {}, 2020 * time.Millisecond: {{2000, 2020, GapLost}}} {
+		c := coverage{
+			reasons: []reasonChange{{}}, written: periodSet{{0, 2 * time.Second}},
+			quiet: periodSet{{1900 * time.Millisecond, 5 * time.Second}}, lost: periodSet{{1985 * time.Millisecond, lostEnd}},
+		}
+		if gaps, _ := c.listGaps(5*time.Second, false, func(period) GapReason { return GapLost }); !slices.Equal(gaps, expected) {
+			t.Errorf("with a revocation until %v the gaps are %v, expected %v", lostEnd, gaps, expected)
+		}
+	}
+}

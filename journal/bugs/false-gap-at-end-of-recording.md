@@ -9,3 +9,5 @@
 **Fix.** Any pause of audio in the last second is `unproven`, unless sequence numbers or the node show a loss.
 
 **Test.** `TestPauseInTheLastSecondIsUnproven`.
+
+The tester's script found one gap in two runs afterwards, on busy cores. That is not traced.

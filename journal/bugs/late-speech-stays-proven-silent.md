@@ -8,7 +8,7 @@
 
 **Fix.** Whatever turns out to have been sent before the latest proven time revokes the proofs of its own time, whether it arrives or not.
 
-**Cost.** None found. A late frame that still reaches the file is no gap.
+**Cost.** A late frame that still reaches the file can leave a false gap, if the file dates it over 10 ms from where the node does.
 
 **Test.** `TestLateSpeechRevokesItsPartOfAReportedPause`. The tester's script lists every missing packet in all 18 cases.
 
@@ -16,3 +16,4 @@
 
 - **A second outage in the pause** was taken as the explanation of the missing packets. Their duration after the previous frame is now revoked too. Revoking the whole pause, as without an outage, would turn a long silence into a gap. The cost is a false gap of that duration if the packets were really from the outage. Test: `TestLostEndOfSpeechIsNotProvenQuietAfterALaterOutage`.
 - **A mute or leave in the pause** hides the loss, since only a later packet reveals it. That stays open, with a marked test. The node would have to compare the packet count of the sender's reports before each proof, which was not tried.
+- **A regression:** repaired packets left false gaps, 11 in three runs with 10% loss. Nine were under 7 ms. A remainder that is shorter than any packet no longer counts. Test: `TestRevocationForAPacketThatTheFileHasIsNoGap`.
