@@ -53,7 +53,8 @@ K5, K13 and K15 cannot be fixed, short of refusing earlier SDKs. K65 was no bug.
 | The second run at full size | 2 | The far standbys' spread is fixed. The slow claims are improved only in the model. |
 | The fixes of the store's restoration, the relay and call records | 4, of which 2 are regressions | Fixed. A paused standby can still miss a restoration. |
 | The later fixes, and the changed tests | 2, and one deleted test | One is fixed, and the test is restored. A slow election can still split a call between only two regions. |
-| The last fixes | 3 in recordings, of which 1 is a regression | Partly fixed. Rare false gaps remain, and so does a loss before a mute. |
+| The last fixes | 4 in recordings, of which 1 is a regression | Partly fixed. Rare false gaps remain, and so do two unlisted losses of a Go speaker that omits its silence. |
+| The final check | 1 | Open: [a slow learner](bugs/learner-is-slow-on-a-saturated-host.md) |
 | [A long search](last-findings-of-the-long-search.md) | 2 wrong answers, and many misses of promises 3 and 4 | The wrong answers are fixed. |
 
 ## Leads
@@ -72,7 +73,6 @@ Each was seen once, or only read.
 - The miss of seed 977101042 with `--extended` is not traced.
 - A Firefox reload after its first gateway had died left the member listed.
 - After one of 74 restorations, `GET members` answered 503 and the cluster was not ready for 60 s. The logs were not kept. Its timeouts have changed since.
-- On saturated cores, a restarted store member had not caught up after 140 s.
 - A node that was cut off before outdated copies of the store were taken may confirm them. One copied, one empty and one original disk may count as a copy.
 - A region's loss just after a partition of 0.7 s cost 1.4 s of audio, against 0.86 s before the backoff for such partitions.
 - The recorder listed `no-media` over frames that its file has, on busy cores. A sender's clock can undo only its latest correction.

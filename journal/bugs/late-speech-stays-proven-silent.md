@@ -17,3 +17,4 @@
 - **A second outage in the pause** was taken as the explanation of the missing packets. Their duration after the previous frame is now revoked too. Revoking the whole pause, as without an outage, would turn a long silence into a gap. The cost is a false gap of that duration if the packets were really from the outage. Test: `TestLostEndOfSpeechIsNotProvenQuietAfterALaterOutage`.
 - **A mute or leave in the pause** hides the loss, since only a later packet reveals it. That stays open, with a marked test. The node would have to compare the packet count of the sender's reports before each proof, which was not tried.
 - **A regression:** repaired packets left false gaps, 11 in three runs with 10% loss. Nine were under 7 ms. A remainder that is shorter than any packet no longer counts. Test: `TestRevocationForAPacketThatTheFileHasIsNoGap`.
+- **An utterance that is wholly lost,** with a second outage before the next packet, also stays unlisted. Revoking the whole pause would fix it, but would break the limit on a gap's length after every outage that follows a long silence. It has a marked test.

@@ -132,6 +132,24 @@ func TestLostEndOfSpeechIsNotProvenQuietAfterAMute(t *testing.T) {
 	loseEndOfSpeech(t, func(speaker *testClient, _ *bool) { speaker.participant.SetPublishing(protocol.Publishing{}) })
 }
 
+func TestLostBurstIsNotProvenQuietAfterALaterOutage(t *testing.T) {
+	expectedfailure.Mark(t, "after an outage, missing packets count as those of the outage or of the previous speech")
+	call, isSpeaking := newTestCall(t), true
+	speaker := call.addPausingSpeaker(&isSpeaking)
+	recorder := call.addClient(clientConfig{capabilities: datedRecorderCapabilities, up: goodLink, down: goodLink})
+	recorder.acceptsAnyMedia = true
+	call.loop.RunFor(2 * time.Second)
+	isSpeaking = false
+	call.loop.RunFor(1200 * time.Millisecond)
+	isSpeaking, speaker.interceptRTP = true, func([]byte) []byte { return nil }
+	recorder.expectQuiet(speaker, activity.Microphone, 200*time.Millisecond, false)
+	isSpeaking = false
+	call.loop.RunFor(1300 * time.Millisecond)
+	speaker.dropsRTCP = true
+	call.loop.RunFor(700 * time.Millisecond)
+	isSpeaking, speaker.interceptRTP, speaker.dropsRTCP = true, nil, false
+}
+
 func TestSpeechThatIsSentLateIsNotProvenQuiet(t *testing.T) {
 	const latency = 400 * time.Millisecond
 	call, isSpeaking := newTestCall(t), false
