@@ -55,7 +55,7 @@ K5, K13 and K15 cannot be fixed, short of refusing earlier SDKs. K65 was no bug.
 | The later fixes, and the changed tests | 2, and one deleted test | One is fixed, and the test is restored. A slow election can still split a call between only two regions. |
 | The last fixes | 4 in recordings, of which 1 is a regression | Partly fixed. Rare false gaps remain, and so do two unlisted losses of a Go speaker that omits its silence. |
 | The final check | 1 | Open: [a slow learner](bugs/learner-is-slow-on-a-saturated-host.md) |
-| [A long search](last-findings-of-the-long-search.md) | 2 wrong answers, and many misses of promises 3 and 4 | The wrong answers are fixed. |
+| [A long search](last-findings-of-the-long-search.md) | 2 wrong answers, 1 crash, 1 suspected loss, and many misses of promises 3 and 4 | The wrong answers and the crash are fixed. |
 
 ## Leads
 
@@ -79,3 +79,6 @@ Each was seen once, or only read.
 - An H.264 track of 2×2 or 33×17 pixels causes `negotiation-failed`, and then recovers. A Go `CaptureTime` in the future causes extra keyframes.
 - On two busy cores, a still screen changed between its layers twice, in 2 of 8 runs of its script.
 - With five store members, a write needs only two disks while two members rejoin. Its loss starts a generation.
+- The server API's restriction of an absent identity was lost in 5 of 30 cases when the store and a node died just after its 404, and in none of 60 after 0.7 s or more.
+- A demotion of an absent identity can admit it with no rights. A slow link with hung gateways took 22 s to join.
+- The search's checker ignores reads of the server API from before a room's destruction.

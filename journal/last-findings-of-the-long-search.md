@@ -38,3 +38,18 @@ The last three are the open `rejoin-waits-after-*-in-regions.yaml`. By the code,
 Six members send 3,000 bytes every 200 ms, more than their links carry, on nodes with 0.2 cores of a small virtual machine. After a planned move, the room is taken over every 2.5 s until the run ends, and no further message is delivered. With 0.3 cores or 1,000 bytes, that seed has no takeover. Six other seeds have only the planned move at 0.2 cores, and five of them have 5 to 7 takeovers at 0.1.
 
 The probable cause is that every client repeats its pending messages to each new owner, which stalls for longer than its standbys wait. That was not measured. A longer timeout would delay real takeovers, and pacing the repetitions would change every resume, so neither was tried. `TestBacklogOfMessagesOnSlowNodesCausesNoCascadeOfTakeovers` is marked.
+
+## The whole search
+
+It ran 784 seeds for each of the 64 combinations of options, fixed beforehand. Bit 0 to 5 of a combination's number are `--audience`, `--extended`, `--limited-cpu`, `--regions`, `--requests` and `--spread`.
+
+| Kind | 24,402 at 3cf6584c | 25,774 at 85284d27 | Replayed on later code |
+|---|---|---|---|
+| Promise 3 | 93 | 129 | None had a single fault, and 184 wipe or roll back the store. Only the eight above are traced. |
+| Promise 4 | 17 | 21 | 21 of 27 still fail: by 110 to 117% with one fault, and up to 132% with several. |
+| Convergence | 276 | 403 | Only samples are traced. |
+| Operator | 6 | 8 | Not replayed |
+| Roster | 5 | 12 | One was a bug. 15 pass since the checker's correction or later fixes. In 400470472, both clients agree on the version that the checker refuses, so it is probably the checker's error. |
+| Restrictions | 0 | 2 | Both were the simulator's order of commands: they fail before 2eed4bbe and pass with it. |
+| Messages | 3 | 7 | Five still fail. Four have messages of 3,000 bytes on slow nodes, like 400310020. In 400300616 the member gets a gap although the checker finds a copy; that is **open**. |
+| Panic | 0 | 1 | [Fixed](bugs/store-reply-after-last-replica-panics.md) |

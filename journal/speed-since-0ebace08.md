@@ -57,3 +57,17 @@ The video gap is back at the release's. The gain in participants a core was 17, 
 ## The comparison with LiveKit
 
 It left the manual, since it predates the fallback stream. `bench/livekit/compare.sh LIVEKIT_SERVER 12 --duration 34s` on seeds 611 to 613 put 600 participants on each server at once. A core carried 429 to 461, against 53 to 60 for LiveKit 1.13.5, or 100 at its best size.
+
+## The peak, after the last fixes
+
+Seeds 27011401 to 27011403 ran for 180 s, alternately with each build. The host withheld 1,601 s of CPU from the third run of 71f7a536, 29 s from the first of 0ebace08, and under 2 s from the others.
+
+| | 0ebace08 | 71f7a536 |
+|---|---|---|
+| Worst-1% stall | 2.06, 2.03, 2.09% | **2.13, 2.16, 2.48%** |
+| Audio gap, p99 | 400, 471, 391 ms | 363, 394, **411** ms |
+| Video gap, p99 | 579, 650, 579 ms | **668, 700, 644 ms** |
+| First audio, p99 | 1.91, 2.07, 1.78 s | 1.61, 1.78, 1.49 s |
+| Participants a core | 242, 268, 306 | 276, 329, **230** |
+
+The video gap is 50 to 90 ms longer on every seed. Refusing replays after a takeover and leaving room for the previous owner's traffic both cost time there, but were not measured apart. The stall is 0.1 points worse in the two undisturbed pairs; at 8d80b5ba it was 0.1 to 0.2 better, on other seeds.

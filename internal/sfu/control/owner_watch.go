@@ -47,6 +47,10 @@ func (n *Node) checkOwners() {
 }
 
 func (w *ownerWatch) checkOwner() {
+	// A reply of the store can arrive after the last replica has closed.
+	if w.rooms.GetCount() == 0 {
+		return
+	}
 	store := detector.StoreState{IsFailing: w.node.store.IsFailing(), IsIsolated: w.node.store.IsIsolated()}
 	for key, verdict := range w.detector.Advance(store) {
 		w.rooms.Get(key.Name).applyVerdict(verdict)
